@@ -44,11 +44,11 @@ public final class TagSet {
         return indexCount;
     }
 
-    static boolean isDataTag(int tag) {
+    public static boolean isDataTag(int tag) {
         return DATA_TAGS.get(tag);
     }
 
-    static boolean isDataLengthTag(int tag) {
+    public static boolean isDataLengthTag(int tag) {
         return tag == FIX42Tags.SignatureLength || (DATA_TAGS.get(tag + 1) && tag + 1 != FIX42Tags.Signature);
     }
 }

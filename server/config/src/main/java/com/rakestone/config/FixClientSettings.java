@@ -15,6 +15,8 @@ import java.util.Optional;
  * @param dropCopy makes the session read-only: it gets the other strategies' executions in the strategy's accounts
  * @param allowSequenceReset accepts ResetSeqNumFlag after the day's first order. Off by default, because a reset discards the
  *     reports that the client has not received; turn it on for a client that stores no numbers (journal/inbound-fix.md)
+ * @param ignoreUndefinedTags accepts a tag that the FIX version does not define for its message. Off by default, because the
+ *     specification requires a Reject; turn it on for a client that sends a later version's tags (journal/inbound-fix.md)
  * @param cancelOnDisconnectMs cancels the strategy's orders after this long without a session
  * @param maxMemoryMib the memory of each gateway for the day's messages, above which new orders are rejected
  */
@@ -25,6 +27,7 @@ public record FixClientSettings(
         Optional<String> defaultVenue,
         @Default("false") boolean dropCopy,
         @Default("false") boolean allowSequenceReset,
+        @Default("false") boolean ignoreUndefinedTags,
         @Range(max = 3_600_000) Optional<Integer> cancelOnDisconnectMs,
         @Default("2048") @Range(min = 1, max = 6144) int maxMemoryMib) {
     public static final String FIX_42 = "FIX.4.2";
@@ -46,7 +49,7 @@ public record FixClientSettings(
 
     public static FixClientSettings create(String clientCompId) {
         return new FixClientSettings(
-                clientCompId, "RAKESTONE", FIX_44, Optional.empty(), false, false, Optional.empty(), 2048);
+                clientCompId, "RAKESTONE", FIX_44, Optional.empty(), false, false, false, Optional.empty(), 2048);
     }
 
     /** Returns a copy with assignments such as {@code begin_string=FIX.4.2} applied. */

@@ -4,9 +4,6 @@ import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.TerminationReason;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.fix.SocketBuffers;
-import com.rakestone.transport.Credential;
-import com.rakestone.transport.Socket;
-import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +25,7 @@ final class ClientSession implements AutoCloseable {
     private final SessionOptions options;
     private final AcceptorContext context;
     private final IdHasher hasher;
+    private final Runnable wakeup;
     private final GroupLink link;
     private ClientConnection.@Nullable Resources resources;
     private @Nullable ClientConnection connection;
@@ -39,7 +37,8 @@ final class ClientSession implements AutoCloseable {
 
     private @Nullable TerminationReason loggedReason;
 
-    ClientSession(SessionOptions options, AcceptorContext context, IdHasher hasher) {
+    ClientSession(SessionOptions options, AcceptorContext context, IdHasher hasher, Runnable wakeup) {
+        this.wakeup = wakeup;
         this.options = options;
         this.context = context;
         this.hasher = hasher;
@@ -95,11 +94,7 @@ final class ClientSession implements AutoCloseable {
                 link.getState(), options.settings().allowSequenceReset(), link.getJournalGeneration());
         link.startTrading(arrival.credential(), expectedRefusal != null);
         connection = new ClientConnection(arrival.socket(), logon, options, context, link, resources);
-        LOG.info(
-                "FIX client {} has connected from {} with MsgSeqNum {}",
-                getName(),
-                arrival.host(),
-                logon.number());
+        LOG.info("FIX client {} has connected from {} with MsgSeqNum {}", getName(), arrival.host(), logon.number());
     }
 
     /** Reads the client's messages, and sends their notes and requests. */
@@ -158,7 +153,11 @@ final class ClientSession implements AutoCloseable {
         isAvailable = link.isReady() || (isAvailable && nowNs - readyTimeNs < UNAVAILABLE_TIMEOUT_NS);
         if (connection == null) {
             maintainLink(nowNs);
-            return eventCount / BACKLOG_EVENT_COUNT;
+            if (eventCount >= BACKLOG_EVENT_COUNT) {
+                // As work, it would make the thread spin on every replica.
+                wakeup.run();
+            }
+            return 0;
         }
         int messageCount = connection.send(nowNs);
         ClientTerminatedException termination = link.getTermination();

@@ -52,6 +52,7 @@ final class Fix {
     // SessionRejectReason
     static final int INVALID_TAG_NUMBER = 0;
     static final int REQUIRED_TAG_MISSING = 1;
+    static final int TAG_NOT_DEFINED_FOR_TYPE = 2;
     static final int TAG_WITHOUT_VALUE = 4;
     static final int VALUE_INCORRECT = 5;
     static final int INCORRECT_DATA_FORMAT = 6;
@@ -59,6 +60,14 @@ final class Fix {
     static final int SENDING_TIME_PROBLEM = 10;
     static final int INVALID_MSG_TYPE = 11;
     static final int REPEATED_TAG = 13;
+    static final int TAG_OUT_OF_ORDER = 14;
+    static final int GROUP_OUT_OF_ORDER = 15;
+    static final int INCORRECT_GROUP_COUNT = 16;
+
+    // BusinessRejectReason
+    static final int UNSUPPORTED_MESSAGE_TYPE = 3;
+    static final int APPLICATION_NOT_AVAILABLE = 4;
+    static final int CONDITIONAL_TAG_MISSING = 5;
 
     static final char CANCEL_ALL_ORDERS = '7';
 

@@ -36,7 +36,11 @@ public final class FixPortAgent implements Agent {
     private @Nullable Listener listener;
     private long bindTimeNs;
 
-    private FixPortAgent(AcceptorContext context, InetSocketAddress address, List<SessionOptions> sessions, List<SessionThread> threads) {
+    private FixPortAgent(
+            AcceptorContext context,
+            InetSocketAddress address,
+            List<SessionOptions> sessions,
+            List<SessionThread> threads) {
         this.context = context;
         this.address = address;
         IdHasher hasher = IdHasher.create(context.transport().random().nextLong());
@@ -67,12 +71,18 @@ public final class FixPortAgent implements Agent {
 
     /** Requires {@link #isConfigured}. The sessions are dealt to {@code threads} in the order of the configuration, and their messages share {@code availableBytes}. */
     public static FixPortAgent create(
-            ClusterConfiguration configuration, int groupId, int replicaId, AcceptorContext context, List<SessionThread> threads, long availableBytes) {
+            ClusterConfiguration configuration,
+            int groupId,
+            int replicaId,
+            AcceptorContext context,
+            List<SessionThread> threads,
+            long availableBytes) {
         ReplicaConfiguration replica = configuration.getGroup(groupId).getReplica(replicaId);
         return new FixPortAgent(
                 context,
                 replica.fixAddress().orElseThrow().toBindAddress(replica.bindHost()),
-                MemoryBudget.fitSessions(listSessions(configuration, groupId), availableBytes), threads);
+                MemoryBudget.fitSessions(listSessions(configuration, groupId), availableBytes),
+                threads);
     }
 
     /** Returns the agent of each {@link SessionThread}, which the caller runs and closes. */

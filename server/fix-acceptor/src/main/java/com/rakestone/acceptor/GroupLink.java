@@ -25,7 +25,7 @@ final class GroupLink implements ClientListener, AutoCloseable {
     private static final int MAX_PENDING_REQUESTS = 16_384;
 
     /** Nobody waits for an observer's events. With a write for each commit, they delayed the primary (journal/inbound-fix.md). */
-    private static final Duration OBSERVER_WRITE_INTERVAL = Duration.ofMillis(Integer.getInteger("x.interval", 5));
+    private static final Duration OBSERVER_WRITE_INTERVAL = Duration.ofMillis(5);
 
     private final SessionOptions options;
     private final AcceptorContext context;

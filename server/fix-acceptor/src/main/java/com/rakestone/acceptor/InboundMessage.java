@@ -3,13 +3,11 @@ package com.rakestone.acceptor;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.fix.BodyFilter;
 import com.rakestone.fix.Decimals;
-import com.rakestone.fix.Framing;
 import com.rakestone.fix.GarbledMessageException;
 import com.rakestone.fix.ReceivedFields;
 import com.rakestone.fix.TagSet;
 import com.rakestone.fix.TimestampParser;
 import com.rakestone.protocol.TextView;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /** The fields of the client's current message. A getter rejects a value that is absent or malformed. */
@@ -60,25 +58,24 @@ final class InboundMessage {
             .toArray();
 
     private static final TagSet TAGS = new TagSet(READ_TAGS);
-    private static final BitSet READ_TAG_BITS = IntStream.of(READ_TAGS).collect(BitSet::new, BitSet::set, BitSet::or);
     private static final int SECONDS_TIMESTAMP_LENGTH = "YYYYMMDD-HH:MM:SS".length();
 
     private final ReceivedFields fields = new ReceivedFields(TAGS);
     private final BodyFilter filter = new BodyFilter(fields);
     private final TimestampParser timestamps = new TimestampParser();
-    private final BitSet seenTags = new BitSet();
-    private int emptyTag;
-    private int repeatedTag;
+    private byte[] body = {};
+    private int bodyStartOffset;
+    private int bodyEndOffset;
 
     /** The body must be followed by its trailer, and must not change while it is in use. */
     void parseBody(byte[] bytes, int startOffset, int endOffset) throws GarbledMessageException {
         if (bytes[startOffset] != '3' || bytes[startOffset + 1] != '5' || bytes[startOffset + 2] != '=') {
             throw new GarbledMessageException("MsgType is not the third field");
         }
-        emptyTag = 0;
-        repeatedTag = 0;
+        body = bytes;
+        bodyStartOffset = startOffset;
+        bodyEndOffset = endOffset;
         if (fields.tryParseBody(bytes, startOffset, endOffset)) {
-            scanTags(bytes, startOffset, endOffset);
             return;
         }
         filter.reset();
@@ -89,13 +86,8 @@ final class InboundMessage {
         }
     }
 
-    /** Without a data dictionary, only the tags that are read are known to belong to no repeating group. */
-    void checkTags() throws MessageRejection {
-        if (emptyTag != 0) {
-            throw new MessageRejection(Fix.TAG_WITHOUT_VALUE, emptyTag, "tag " + emptyTag + " has no value");
-        } else if (repeatedTag != 0) {
-            throw new MessageRejection(Fix.REPEATED_TAG, repeatedTag, "tag " + repeatedTag + " appears more than once");
-        }
+    void checkTags(TagChecker checker) throws MessageRejection {
+        checker.checkBody(getType(), body, bodyStartOffset, bodyEndOffset);
     }
 
     /** Returns {@link ReceivedFields#NO_CODE} for a type of several characters. */
@@ -185,26 +177,5 @@ final class InboundMessage {
     MessageRejection createRejection(int reasonCode, int tag, String expected) {
         return new MessageRejection(
                 reasonCode, tag, "tag " + tag + " must be " + expected + ", not " + fields.getText(tag));
-    }
-
-    /** The body has no raw data, and every tag is a number. */
-    private void scanTags(byte[] bytes, int startOffset, int endOffset) {
-        seenTags.clear();
-        for (int offset = startOffset; offset < endOffset; offset++) {
-            int tag = 0;
-            while (bytes[offset] != '=') {
-                tag = 10 * tag + bytes[offset++] - '0';
-            }
-            if (bytes[++offset] == Framing.SEPARATOR) {
-                emptyTag = tag;
-            }
-            if (READ_TAG_BITS.get(tag)) {
-                repeatedTag = seenTags.get(tag) ? tag : repeatedTag;
-                seenTags.set(tag);
-            }
-            while (bytes[offset] != Framing.SEPARATOR) {
-                offset++;
-            }
-        }
     }
 }

@@ -1,6 +1,7 @@
 package com.rakestone.acceptor;
 
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
+import com.rakestone.config.FixClientSettings;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,9 @@ record LogonRequest(
     /** Failed attempts raise a client's number. A higher one shows that it has kept the numbers of an earlier day. */
     private static final int MAX_FIRST_NUMBER = 100;
 
-    static LogonRequest decode(InboundMessage message, long wallClockNs) {
+    static LogonRequest decode(InboundMessage message, FixClientSettings settings, long wallClockNs) {
         try {
-            message.checkTags();
+            message.checkTags(new TagChecker(settings));
             long heartbeatSeconds = message.getCount(FIX42Tags.HeartBtInt);
             if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
                 throw message.createRejection(

@@ -13,15 +13,20 @@ final class MemoryBudget {
 
     /** Lowers every limit by one factor, if the sessions together could exceed {@code availableBytes}. */
     static List<SessionOptions> fitSessions(List<SessionOptions> sessions, long availableBytes) {
-        long totalBytes = sessions.stream().mapToLong(SessionOptions::getMaxTotalBytes).sum();
+        long totalBytes =
+                sessions.stream().mapToLong(SessionOptions::getMaxTotalBytes).sum();
         if (totalBytes <= availableBytes) {
             return sessions;
         }
         double factor = (double) Math.max(0, availableBytes) / totalBytes;
-        LOG.warn("The FIX clients can need {} MiB, of which this host has {}, so each gets {}% of its max_memory_mib, and at least 16 MiB",
-                totalBytes / SessionOptions.BYTES_PER_MIB, Math.max(0, availableBytes) / SessionOptions.BYTES_PER_MIB, (int) (100 * factor));
+        LOG.warn(
+                "The FIX clients can need {} MiB, of which this host has {}, so each gets {}% of its max_memory_mib, and at least 16 MiB",
+                totalBytes / SessionOptions.BYTES_PER_MIB,
+                Math.max(0, availableBytes) / SessionOptions.BYTES_PER_MIB,
+                (int) (100 * factor));
         return sessions.stream()
-                .map(session -> session.withMaxBytes(Math.max((long) (factor * session.maxBytes()), Math.min(MIN_SESSION_BYTES, session.maxBytes()))))
+                .map(session -> session.withMaxBytes(Math.max(
+                        (long) (factor * session.maxBytes()), Math.min(MIN_SESSION_BYTES, session.maxBytes()))))
                 .toList();
     }
 }

@@ -12,9 +12,6 @@ import java.util.stream.Stream;
 final class MessageEncoder {
     static final int MAX_MESSAGE_LENGTH = 2048;
 
-    private static final int UNSUPPORTED_MESSAGE_TYPE = 3;
-    private static final int APPLICATION_NOT_AVAILABLE = 4;
-
     private final MessageWriter writer;
     private final ReportEncoder reports;
     private final boolean isFix42;
@@ -109,7 +106,7 @@ final class MessageEncoder {
     private void putRefusalFields(Message refusal) {
         writer.putCount(FIX42Tags.RefSeqNum, refusal.quantity);
         writer.putCode(FIX42Tags.RefMsgType, refusal.executionType);
-        writer.putCount(FIX42Tags.BusinessRejectReason, APPLICATION_NOT_AVAILABLE);
+        writer.putCount(FIX42Tags.BusinessRejectReason, Fix.APPLICATION_NOT_AVAILABLE);
         writer.putText(FIX42Tags.Text, "CAPACITY: " + SessionOptions.FULL_TEXT);
     }
 
@@ -117,7 +114,8 @@ final class MessageEncoder {
         writer.putCount(FIX42Tags.RefSeqNum, note.quantity);
         reports.putOptionalText(FIX42Tags.RefMsgType, note.clientId);
         if (note.kind == Fix.BUSINESS_REJECT) {
-            writer.putCount(FIX42Tags.BusinessRejectReason, UNSUPPORTED_MESSAGE_TYPE);
+            reports.putOptionalText(FIX42Tags.BusinessRejectRefID, note.originalId);
+            writer.putCount(FIX42Tags.BusinessRejectReason, note.reasonCode);
             return;
         }
         if (note.price > 0) {

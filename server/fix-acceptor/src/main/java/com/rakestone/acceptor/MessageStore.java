@@ -42,7 +42,8 @@ final class MessageStore {
 
     /** Appends a BusinessMessageReject that takes four bytes, so that a client which ignores it does not use up the reserve. */
     void appendRefusal(char requestType, long requestNumber) {
-        int code = REFUSED_TYPES.indexOf(requestType) << REFUSED_NUMBER_BITS | ((int) requestNumber & MAX_REFUSED_NUMBER);
+        int code =
+                REFUSED_TYPES.indexOf(requestType) << REFUSED_NUMBER_BITS | ((int) requestNumber & MAX_REFUSED_NUMBER);
         addresses.setAddress(messageCount++, Integer.MIN_VALUE | code);
     }
 

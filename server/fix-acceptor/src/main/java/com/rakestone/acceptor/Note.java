@@ -63,7 +63,7 @@ final class Note {
     /** Its low 16 bits are a new order's venue ID. The others cover the instructions that have no field here. */
     long termsHash;
 
-    /** The Reason of a request that is not submitted, or a SessionRejectReason. */
+    /** The Reason of a request that is not submitted, or that of a Reject or BusinessMessageReject. */
     int reasonCode;
 
     /** Unix time. */
@@ -78,7 +78,7 @@ final class Note {
     /** ClOrdID. In a Reject, RefMsgType. */
     final StringBuilder clientId = new StringBuilder();
 
-    /** OrigClOrdID. In a status request, OrdStatusReqID. */
+    /** OrigClOrdID. In a status request, OrdStatusReqID. In a BusinessMessageReject, the message's ClOrdID. */
     final StringBuilder originalId = new StringBuilder();
 
     final StringBuilder account = new StringBuilder();

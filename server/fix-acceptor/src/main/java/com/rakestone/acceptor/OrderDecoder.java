@@ -137,6 +137,9 @@ final class OrderDecoder {
             return;
         }
         OrderType type = getOrderType(note.orderType);
+        if (type.hasLimitPrice()) {
+            requireConditionalTag(FIX42Tags.Price);
+        }
         note.price = type.hasLimitPrice() ? decodeAmount(FIX42Tags.Price, scale.priceDecimals()) : 0;
         order.setInstructions(OrderInstructions.NONE)
                 .setScale(scale)
@@ -145,6 +148,7 @@ final class OrderDecoder {
                 .setPrice(note.price)
                 .setTimeInForce(getTimeInForce());
         if (type.hasStopPrice()) {
+            requireConditionalTag(FIX42Tags.StopPx);
             note.stopPrice = decodeAmount(FIX42Tags.StopPx, scale.priceDecimals());
             order.setStopPrice(note.stopPrice);
         }
@@ -163,6 +167,16 @@ final class OrderDecoder {
             hash = (hash + pegOffset) * HASH_MULTIPLIER;
         }
         note.termsHash |= hash >>> Short.SIZE << Short.SIZE;
+    }
+
+    private void requireConditionalTag(int tag) throws MessageRejection {
+        if (!message.hasTag(tag)) {
+            throw new MessageRejection(
+                    Fix.BUSINESS_REJECT,
+                    Fix.CONDITIONAL_TAG_MISSING,
+                    tag,
+                    "tag " + tag + " is missing, which OrdType " + note.orderType + " requires");
+        }
     }
 
     private TimeInForce getTimeInForce() {

@@ -40,7 +40,8 @@ final class PendingLogons implements AutoCloseable {
         this.context = context;
         for (SessionAgent agent : agents) {
             for (ClientSession session : agent.listSessions()) {
-                destinationsByCompId.put(session.getOptions().settings().clientCompId(), new Destination(agent, session));
+                destinationsByCompId.put(
+                        session.getOptions().settings().clientCompId(), new Destination(agent, session));
             }
         }
         receivedBytes = context.transport().network().allocateBuffer(MAX_LOGON_LENGTH);
@@ -104,10 +105,16 @@ final class PendingLogons implements AutoCloseable {
         message.parseBody(input.array(), framing.getBodyOffset(), framing.getBodyOffset() + bodyLength);
         Destination destination = findDestination(beginString);
         Credential credential = authenticate(destination.session().getOptions());
-        LogonRequest logon = LogonRequest.decode(message, context.wallClock().nanoTime());
+        LogonRequest logon = LogonRequest.decode(
+                message,
+                destination.session().getOptions().settings(),
+                context.wallClock().nanoTime());
         input.flip().position(framing.getEndOffset(bodyLength));
         socket.detach();
-        destination.agent().offerArrival(new SessionAgent.Arrival(destination.session(), socket, candidate.host(), logon, credential, input));
+        destination
+                .agent()
+                .offerArrival(new SessionAgent.Arrival(
+                        destination.session(), socket, candidate.host(), logon, credential, input));
         return true;
     }
 

@@ -18,7 +18,13 @@ final class SessionAgent implements Agent {
      *
      * @param input the bytes that followed the Logon
      */
-    record Arrival(ClientSession session, Socket socket, String host, LogonRequest logon, Credential credential, ByteBuffer input) {}
+    record Arrival(
+            ClientSession session,
+            Socket socket,
+            String host,
+            LogonRequest logon,
+            Credential credential,
+            ByteBuffer input) {}
 
     private final AcceptorContext context;
     private final Runnable wakeup;
@@ -32,7 +38,7 @@ final class SessionAgent implements Agent {
         this.context = context;
         this.wakeup = wakeup;
         sessions = options.stream()
-                .map(session -> new ClientSession(session, context, hasher))
+                .map(session -> new ClientSession(session, context, hasher, wakeup))
                 .toArray(ClientSession[]::new);
         refusals = new RefusalLog(context.transport().clock().nanoTime());
     }

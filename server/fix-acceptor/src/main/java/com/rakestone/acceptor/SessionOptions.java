@@ -12,7 +12,12 @@ import com.rakestone.config.StrategyConfiguration;
  * @param maxBytes the memory above which orders are rejected
  */
 record SessionOptions(
-        int strategyId, FixClientSettings settings, GroupRoute route, String defaultAccount, String defaultVenue, long maxBytes) {
+        int strategyId,
+        FixClientSettings settings,
+        GroupRoute route,
+        String defaultAccount,
+        String defaultVenue,
+        long maxBytes) {
     static final String FULL_TEXT = "the session's messages have reached max_memory_mib";
     static final long BYTES_PER_MIB = 1 << 20;
 
@@ -27,7 +32,8 @@ record SessionOptions(
                         ? route.venueIds().keySet().iterator().next()
                         : settings.defaultVenue()
                                 .filter(route.venueIds()::containsKey)
-                                .orElse(""), settings.maxMemoryMib() * BYTES_PER_MIB);
+                                .orElse(""),
+                settings.maxMemoryMib() * BYTES_PER_MIB);
     }
 
     SessionOptions withMaxBytes(long newMaxBytes) {

@@ -26,6 +26,7 @@ final class SessionRules {
     private final TextView clientCompId;
     private final TextView gatewayCompId;
     private final TransitDelay transit;
+    private final TagChecker tagChecker;
     private final Note note = new Note();
     private long expectedNumber;
 
@@ -48,6 +49,7 @@ final class SessionRules {
         this.options = options;
         this.wallClock = wallClock;
         this.transit = transit;
+        tagChecker = new TagChecker(options.settings());
         clientCompId = TextView.copyOf(options.settings().clientCompId());
         gatewayCompId = TextView.copyOf(options.settings().gatewayCompId());
     }
@@ -179,14 +181,14 @@ final class SessionRules {
     private void onExpectedMessage(long number, long nowNs) throws MessageRejection {
         char type = message.getType();
         if (isRequest(type) && !options.settings().dropCopy()) {
-            message.checkTags();
+            message.checkTags(tagChecker);
             submitter.submitRequest(expectedNumber, computeCreationTime(nowNs));
             return;
         }
         switch (type) {
-            case Fix.HEARTBEAT, Fix.REJECT -> message.checkTags();
+            case Fix.HEARTBEAT, Fix.REJECT -> message.checkTags(tagChecker);
             case Fix.TEST_REQUEST -> {
-                message.checkTags();
+                message.checkTags(tagChecker);
                 submitSessionMessage(Fix.HEARTBEAT, message.getText(FIX42Tags.TestReqID));
             }
             case Fix.RESEND_REQUEST -> onResendRequest();
@@ -199,6 +201,7 @@ final class SessionRules {
                     throw message.createRejection(Fix.INVALID_MSG_TYPE, FIX42Tags.MsgType, "a FIX message type");
                 }
                 prepareReject(Fix.BUSINESS_REJECT, number, "the message type is not supported");
+                note.reasonCode = Fix.UNSUPPORTED_MESSAGE_TYPE;
                 submitter.submitNote(note, expectedNumber);
             }
         }
@@ -220,6 +223,7 @@ final class SessionRules {
     }
 
     private void onResendRequest() throws MessageRejection {
+        message.checkTags(tagChecker);
         long beginNumber = message.getCount(FIX42Tags.BeginSeqNo);
         long endNumber = message.getCount(FIX42Tags.EndSeqNo);
         if (beginNumber == 0 || (endNumber != 0 && endNumber < beginNumber)) {
@@ -230,6 +234,7 @@ final class SessionRules {
     }
 
     private void advanceNumber(long nowNs) throws MessageRejection {
+        message.checkTags(tagChecker);
         long newNumber = message.getCount(FIX42Tags.NewSeqNo);
         if (newNumber < expectedNumber) {
             throw message.createRejection(Fix.VALUE_INCORRECT, FIX42Tags.NewSeqNo, "at least " + expectedNumber);
@@ -259,7 +264,7 @@ final class SessionRules {
             progressTimeNs = nowNs;
         }
         String problem = String.valueOf(rejection.getMessage());
-        prepareReject(Fix.REJECT, number, problem);
+        prepareReject(rejection.messageType, number, problem);
         note.price = rejection.tag;
         note.reasonCode = rejection.reasonCode;
         submitter.submitNote(note, expectedNumber);
@@ -271,6 +276,9 @@ final class SessionRules {
     private void prepareReject(char type, long number, String problem) {
         note.reset(type).quantity = number;
         note.clientId.append(message.findText(FIX42Tags.MsgType));
+        if (type == Fix.BUSINESS_REJECT) {
+            note.originalId.append(message.findText(FIX42Tags.ClOrdID));
+        }
         note.text.append(problem);
     }
 }

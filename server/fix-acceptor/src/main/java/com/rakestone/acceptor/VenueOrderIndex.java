@@ -46,7 +46,9 @@ final class VenueOrderIndex {
 
     /** Returns the row of the newest such order, or {@link Arena#NONE}. */
     int findOrder(int venueId, VenueDetails details) {
-        for (int entry = entries.getFirstEntry(computeHash(details)); entry != Arena.NONE; entry = entries.getNextEntry(entry)) {
+        for (int entry = entries.getFirstEntry(computeHash(details));
+                entry != Arena.NONE;
+                entry = entries.getNextEntry(entry)) {
             messages.loadMessage(arena.getInt(entry, MESSAGE), message)
                     .details
                     .copyStrings(candidateId, unusedText, unusedText);

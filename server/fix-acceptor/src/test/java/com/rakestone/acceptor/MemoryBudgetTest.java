@@ -13,7 +13,8 @@ class MemoryBudgetTest {
     private static final long MIB = SessionOptions.BYTES_PER_MIB;
 
     private final List<SessionOptions> sessions = List.of(createSession(8), createSession(800), createSession(2400));
-    private final long totalBytes = sessions.stream().mapToLong(SessionOptions::getMaxTotalBytes).sum();
+    private final long totalBytes =
+            sessions.stream().mapToLong(SessionOptions::getMaxTotalBytes).sum();
 
     @Test
     void limitsThatFitAreUnchanged() {
@@ -22,12 +23,17 @@ class MemoryBudgetTest {
 
     @Test
     void limitsShrinkInProportionDownToAMinimum() {
-        assertThat(MemoryBudget.fitSessions(sessions, totalBytes / 4)).extracting(SessionOptions::maxBytes).containsExactly(8 * MIB, 200 * MIB, 600 * MIB);
-        assertThat(MemoryBudget.fitSessions(sessions, -1)).extracting(SessionOptions::maxBytes).containsExactly(8 * MIB, 16 * MIB, 16 * MIB);
+        assertThat(MemoryBudget.fitSessions(sessions, totalBytes / 4))
+                .extracting(SessionOptions::maxBytes)
+                .containsExactly(8 * MIB, 200 * MIB, 600 * MIB);
+        assertThat(MemoryBudget.fitSessions(sessions, -1))
+                .extracting(SessionOptions::maxBytes)
+                .containsExactly(8 * MIB, 16 * MIB, 16 * MIB);
     }
 
     private static SessionOptions createSession(long maxMib) {
-        GroupRoute route = new GroupRoute(1, List.of(InetSocketAddress.createUnresolved("gateway", 1)), Map.of("ALPHA", 1));
+        GroupRoute route =
+                new GroupRoute(1, List.of(InetSocketAddress.createUnresolved("gateway", 1)), Map.of("ALPHA", 1));
         return new SessionOptions(1, FixClientSettings.create("OMS"), route, "", "", maxMib * MIB);
     }
 }

@@ -27,11 +27,16 @@ final class FixPortThreads implements AutoCloseable {
 
     FixPortThreads(Gateway gateway, GatewayIdentity identity, NodeTls tls) {
         NodeTuning tuning = identity.getTuning();
-        int threadCount = Math.min(tuning.getFixThreadCount(), FixPortAgent.countSessions(identity.configuration(), identity.groupId()));
+        int threadCount = Math.min(
+                tuning.getFixThreadCount(), FixPortAgent.countSessions(identity.configuration(), identity.groupId()));
         List<FixPortAgent.SessionThread> descriptions = new ArrayList<>();
         for (int index = 0; index < threadCount; index++) {
             TransportContext transport = tls.wrapContext(TransportContext.createTcp());
-            AgentThread thread = new AgentThread("fix-sessions-" + index, transport.poller(), tuning.getSpinDuration().toNanos(), GatewayThreads.BLOCK_TIMEOUT_MS);
+            AgentThread thread = new AgentThread(
+                    "fix-sessions-" + index,
+                    transport.poller(),
+                    tuning.getSpinDuration().toNanos(),
+                    GatewayThreads.BLOCK_TIMEOUT_MS);
             sessionThreads.add(thread);
             descriptions.add(new FixPortAgent.SessionThread(transport, thread::wake));
         }
@@ -60,7 +65,8 @@ final class FixPortThreads implements AutoCloseable {
 
     /** The total is the container's limit, if any. The gateways of a host share it like its cores. */
     private static long computeAvailableBytes(NodeTuning tuning) {
-        long totalBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long ownBytes = totalBytes * Math.max(1, tuning.coreCount()) / tuning.hostCoreCount();
         return (ownBytes - Runtime.getRuntime().maxMemory() - OTHER_NATIVE_BYTES) / 2;
     }

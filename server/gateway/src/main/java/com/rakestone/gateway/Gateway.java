@@ -55,8 +55,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
 import org.agrona.ErrorHandler;
-import org.agrona.concurrent.CompositeAgent;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.CompositeAgent;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -172,7 +172,12 @@ public final class Gateway implements AutoCloseable {
     }
 
     /** Requires {@link FixPortAgent#isConfigured}. The caller runs the result on the thread of {@code transport}. */
-    public FixPortAgent createFixAcceptor(TransportContext transport, List<FixPortAgent.SessionThread> threads, long availableBytes, TlsClient tls, ErrorHandler errorHandler) {
+    public FixPortAgent createFixAcceptor(
+            TransportContext transport,
+            List<FixPortAgent.SessionThread> threads,
+            long availableBytes,
+            TlsClient tls,
+            ErrorHandler errorHandler) {
         AcceptorContext context = new AcceptorContext(
                 transport,
                 tls,
@@ -180,12 +185,18 @@ public final class Gateway implements AutoCloseable {
                 identity.secret(),
                 () -> channels.events().referenceData,
                 errorHandler);
-        return FixPortAgent.create(identity.configuration(), identity.groupId(), identity.replicaId(), context, threads, availableBytes);
+        return FixPortAgent.create(
+                identity.configuration(), identity.groupId(), identity.replicaId(), context, threads, availableBytes);
     }
 
     /** Returns the FIX port and its sessions as one agent, for a caller that runs every stage on one thread. */
     public Agent createMergedFixAcceptor(TransportContext transport, ErrorHandler errorHandler) {
-        FixPortAgent port = createFixAcceptor(transport, List.of(new FixPortAgent.SessionThread(transport, () -> {})), Long.MAX_VALUE, TlsClient.PLAINTEXT, errorHandler);
+        FixPortAgent port = createFixAcceptor(
+                transport,
+                List.of(new FixPortAgent.SessionThread(transport, () -> {})),
+                Long.MAX_VALUE,
+                TlsClient.PLAINTEXT,
+                errorHandler);
         return new CompositeAgent(port.getSessionAgents().get(0), port);
     }
 

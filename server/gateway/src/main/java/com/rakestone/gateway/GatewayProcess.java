@@ -19,8 +19,6 @@ import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.storage.snapshot.SnapshotRejectedException;
-import com.rakestone.transport.AgentThread;
-import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.boringssl.BoringSsl;
 import java.security.SecureRandom;
 import java.time.Duration;

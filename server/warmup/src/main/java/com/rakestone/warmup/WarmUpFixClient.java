@@ -111,7 +111,6 @@ final class WarmUpFixClient implements AutoCloseable {
         }
         orderIds[index] = type == 'F' ? 0 : lastClientId;
         writer.putText(1, WarmUpMarket.ACCOUNTS.get(index % WarmUpMarket.ACCOUNTS.size()));
-        writer.putText(100, WarmUpMarket.VENUES.get(index % WarmUpMarket.VENUES.size()));
         writer.putText(
                 55,
                 WarmUpMarket.SYMBOLS.get(index % WarmUpMarket.SYMBOLS.size()).symbol());
@@ -119,6 +118,11 @@ final class WarmUpFixClient implements AutoCloseable {
         long distance = random.nextInt(-3, 27) * WarmUpMarket.TICK_SIZE;
         writer.putCode(54, isBuy ? '1' : '2');
         writer.putCount(38, random.nextInt(100));
+        if (type == 'F') {
+            writer.finishMessage(buffers.getOutput());
+            return;
+        }
+        writer.putText(100, WarmUpMarket.VENUES.get(index % WarmUpMarket.VENUES.size()));
         writer.putCode(40, '2');
         writer.putDecimal(44, WarmUpMarket.REFERENCE_PRICE + (isBuy ? -distance : distance), Prices.DECIMAL_PLACES);
         writer.putCode(59, index % 20 == 0 ? '3' : '0');

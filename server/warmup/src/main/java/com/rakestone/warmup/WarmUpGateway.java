@@ -23,7 +23,6 @@ import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.transport.BufferSizes;
-import com.rakestone.transport.tls.TlsClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -127,8 +126,7 @@ final class WarmUpGateway implements AutoCloseable {
         agents = gateway.getAgents();
         if (FixPortAgent.isConfigured(identity.configuration(), identity.groupId(), identity.replicaId())) {
             fixPort = gateway.createMergedFixAcceptor(
-                    environment.threads().getTransport(Stage.ACCEPTOR, 0),
-                    LangUtil::rethrowUnchecked);
+                    environment.threads().getTransport(Stage.ACCEPTOR, 0), LangUtil::rethrowUnchecked);
         }
     }
 

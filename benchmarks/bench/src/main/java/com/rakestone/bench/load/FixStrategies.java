@@ -66,8 +66,8 @@ final class FixStrategies extends ApplicationAdapter {
             }
         }
         if (initiator != null) {
- initiator.stop(true);
-}
+            initiator.stop(true);
+        }
         replays.values().parallelStream().forEach(replay -> replay.writeHistory(configuration));
         return sendLag;
     }
@@ -106,14 +106,14 @@ final class FixStrategies extends ApplicationAdapter {
         if (configuration.groups().size() > 1 || addresses.stream().anyMatch(configuration::usesTls)) {
             throw new InvalidInputException("the FIX strategies of a benchmark need one group, without TLS");
         }
-        String password = new KeyDirectory(configuration).loadStrategyKey(strategy.id()).format();
+        String password =
+                new KeyDirectory(configuration).loadStrategyKey(strategy.id()).format();
         Map.of(
                         "ConnectionType", "initiator",
                         "NonStopSession", "Y",
                         "HeartBtInt", "1",
                         "ReconnectInterval", "1",
-                        "LogonTag",
-                                "554=" + password)
+                        "LogonTag", "554=" + password)
                 .forEach((key, value) -> settings.setString(sessionId, key, value));
         for (int index = 0; index < addresses.size(); index++) {
             String suffix = index == 0 ? "" : Integer.toString(index);
@@ -126,8 +126,20 @@ final class FixStrategies extends ApplicationAdapter {
                     "SocketConnectPort" + suffix,
                     addresses.get(index).port());
         }
-        replays.put(sessionId, new FixStrategyReplay(strategy, spool, job.names(), control, replay -> IS_LEAN
-                ? new LeanInitiator(replay, fix, addresses.get(0), password, Math.toIntExact(strategy.requestCount()))
-                : new QuickFixInitiator(sessionId)));
+        replays.put(
+                sessionId,
+                new FixStrategyReplay(
+                        strategy,
+                        spool,
+                        job.names(),
+                        control,
+                        replay -> IS_LEAN
+                                ? new LeanInitiator(
+                                        replay,
+                                        fix,
+                                        addresses.get(0),
+                                        password,
+                                        Math.toIntExact(strategy.requestCount()))
+                                : new QuickFixInitiator(sessionId)));
     }
 }

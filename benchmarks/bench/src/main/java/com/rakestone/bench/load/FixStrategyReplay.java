@@ -35,7 +35,12 @@ final class FixStrategyReplay {
     private final LongHashSet answeredIds;
     private final List<FixReport> reports = new ArrayList<>();
 
-    FixStrategyReplay(TraceSummary.Strategy strategy, Spool spool, List<String> names, ControlFile control, Function<FixStrategyReplay, FixInitiator> initiatorFactory) {
+    FixStrategyReplay(
+            TraceSummary.Strategy strategy,
+            Spool spool,
+            List<String> names,
+            ControlFile control,
+            Function<FixStrategyReplay, FixInitiator> initiatorFactory) {
         strategyId = strategy.id();
         this.spool = spool;
         this.names = names;
@@ -81,7 +86,10 @@ final class FixStrategyReplay {
 
     synchronized void recordReport(Message message) throws FieldNotFound {
         FixReport report = storeReport(message, System.nanoTime());
-        countReport(report.traceId(), report.kind() == FixReport.Kind.FILLED ? Counter.FILLS : Counter.ORDER_EVENTS, report.kind() == FixReport.Kind.REFUSED);
+        countReport(
+                report.traceId(),
+                report.kind() == FixReport.Kind.FILLED ? Counter.FILLS : Counter.ORDER_EVENTS,
+                report.kind() == FixReport.Kind.REFUSED);
     }
 
     synchronized FixReport storeReport(Message message, long receiveTimeNs) throws FieldNotFound {

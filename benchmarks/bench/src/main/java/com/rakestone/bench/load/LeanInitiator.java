@@ -53,7 +53,8 @@ final class LeanInitiator implements FixInitiator {
     private int lastBytes;
     private long clientId = NO_ID;
 
-    LeanInitiator(FixStrategyReplay replay, FixClientSettings settings, Address address, String password, int requestCount) {
+    LeanInitiator(
+            FixStrategyReplay replay, FixClientSettings settings, Address address, String password, int requestCount) {
         this.replay = replay;
         this.settings = settings;
         readTimesNs = new LongArrayList(2 * requestCount, NO_ID);

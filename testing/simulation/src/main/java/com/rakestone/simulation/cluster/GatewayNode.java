@@ -26,7 +26,6 @@ import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.TransportContext;
-import com.rakestone.transport.tls.TlsClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -215,8 +214,7 @@ public final class GatewayNode extends Node {
             gateway = Gateway.open(identity, options, environment);
             if (FixPortAgent.isConfigured(identity.configuration(), identity.groupId(), identity.replicaId())) {
                 fixAcceptor = gateway.createMergedFixAcceptor(
-                        environment.threads().getTransport(Stage.ACCEPTOR, 0),
-                        LangUtil::rethrowUnchecked);
+                        environment.threads().getTransport(Stage.ACCEPTOR, 0), LangUtil::rethrowUnchecked);
             }
             agents = gateway.getAgents().stream()
                     .sorted(Comparator.comparing(StageAgent::stage))

@@ -343,7 +343,9 @@ class FixOrderEntryScenarioTest extends FixClientScenario {
             peer.poll(true);
             return peer.messages.size() == orderCount || !peer.isOpen();
         });
-        assertThat(peer.messages).hasSize(orderCount).allMatch(answer -> "8".equals(answer.get(150)) || "j".equals(answer.get(35)));
+        assertThat(peer.messages)
+                .hasSize(orderCount)
+                .allMatch(answer -> "8".equals(answer.get(150)) || "j".equals(answer.get(35)));
         peer.messages.clear();
 
         String fields = "380=4|372=D|45=" + peer.nextNumber;

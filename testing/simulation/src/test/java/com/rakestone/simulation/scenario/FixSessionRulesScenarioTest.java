@@ -59,7 +59,7 @@ class FixSessionRulesScenarioTest extends FixClientScenario {
     @Test
     void invalidLogonGetsALogout() {
         startFixCluster();
-        for (String fields : List.of("108=0", "108=x", "58=no interval")) {
+        for (String fields : List.of("108=0", "108=x", "383=4096")) {
             sendLogon(primary, fields);
             assertThat(peer.expect("5", "").get(58)).contains("108");
         }
@@ -164,7 +164,14 @@ class FixSessionRulesScenarioTest extends FixClientScenario {
         startSession();
         List<List<String>> cases = List.of(
                 List.of("D", RESTING, "371=11|373=1"),
-                List.of("D", "11=A|55=AAA|54=1|38=10|40=2", "371=44|373=1"),
+                List.of("D", "11=A|55=AAA|54=1|38=10|44=1", "371=40|373=1"),
+                List.of("0", "999=x", "371=999|373=0"),
+                List.of("0", "55=AAA", "371=55|373=2"),
+                List.of("D", "11=A|97=N|" + RESTING, "371=97|373=14"),
+                List.of("D", "11=A|354=1|355=||21=1|21=1|" + RESTING, "371=21|373=13"),
+                List.of("D", "11=A|453=1|447=D|448=X|" + RESTING, "371=447|373=15"),
+                List.of("D", "11=A|453=2|448=X|" + RESTING, "371=453|373=16"),
+                List.of("D", "11=A|" + RESTING + "|453=1|448=X|802=2|523=Y", "371=802|373=16"),
                 List.of("D", "11=A|58=|" + RESTING, "371=58|373=4"),
                 List.of("D", "11=A|" + RESTING.replace("54=1", "54=Z"), "371=54|373=5"),
                 List.of("D", "11=" + "A".repeat(65) + "|" + RESTING, "371=11|373=5"),
@@ -180,8 +187,34 @@ class FixSessionRulesScenarioTest extends FixClientScenario {
         }
         peer.send("AF", "584=A|585=7");
         peer.expect("j", "372=AF|380=3");
+        peer.send("D", "11=A|55=AAA|54=1|38=10|40=2");
+        peer.expect("j", "372=D|379=A|380=5");
         peer.send("3", "45=1");
-        placeOrder("A", "9999=unknown|354=3|355=a|b|" + RESTING);
+        placeOrder("A", "9999=unknown|354=3|355=a|b|453=2|448=X|802=1|523=Y|9998=z|448=Z|452=3|" + RESTING);
+    }
+
+    @Test
+    void undefinedTagsAreIgnoredIfConfigured() {
+        fixSettings.add("ignore_undefined_tags=true");
+        startSession();
+        placeOrder("A", "1028=Y|453=1|448=X|2376=1|452=3|150=0|" + RESTING);
+    }
+
+    @Test
+    void bothEndsRequestAResendAtOnce() {
+        startSession();
+        placeOrder("A", RESTING);
+        peer.send("0", 4, "");
+        peer.expect("2", "7=3|16=0");
+
+        peer.send("2", 5, "7=2|16=0");
+
+        peer.expect("8", "34=2|43=Y");
+        peer.expect("8", "34=3|43=Y");
+        peer.expect("4", "34=4|36=5");
+        peer.send("4", 3, "43=Y|123=Y|36=6");
+        peer.nextNumber = 6;
+        expectIdleSession();
     }
 
     @Test
