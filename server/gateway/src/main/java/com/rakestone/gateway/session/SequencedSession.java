@@ -29,7 +29,6 @@ public final class SequencedSession {
     private final SessionControlEntryEncoder controlEntry = new SessionControlEntryEncoder();
 
     private final ReorderBuffer reorderBuffer = new ReorderBuffer();
-    private final SlowStart slowStart = new SlowStart();
     private final LogoutExchange logouts = new LogoutExchange();
     private final NanoClock clock;
     private long servingEpoch;
@@ -58,7 +57,6 @@ public final class SequencedSession {
     /** The adapter must close its socket too. {@code epoch} is 0 on a standby. */
     public void setServingEpoch(long epoch) {
         servingEpoch = epoch;
-        slowStart.recordTakeover();
         if (arrivals != null) {
             arrivals.recordTakeover(clock.nanoTime());
         }
@@ -107,12 +105,8 @@ public final class SequencedSession {
 
     /** Returns the time until a timer entry or a throttled request is due on the open connection. */
     public long getPollDelayNs(long nowNs) {
-        OutboundMessage message = stream == null ? null : stream.peekMessage();
-        if (stream == null || message == null) {
-            return timer.getDelayNs(nowNs);
-        }
-        long windowDelayNs = slowStart.delaysMessage(message, stream, nowNs) ? SlowStart.NS_PER_ADDED_SLOT : 0;
-        return Math.min(timer.getDelayNs(nowNs), Math.max(windowDelayNs, getThrottleDelayNs(nowNs)));
+        boolean hasMessage = stream != null && stream.peekMessage() != null;
+        return Math.min(timer.getDelayNs(nowNs), hasMessage ? getThrottleDelayNs(nowNs) : Long.MAX_VALUE);
     }
 
     private long getThrottleDelayNs(long nowNs) {
@@ -228,9 +222,7 @@ public final class SequencedSession {
         if (arrivals != null && message != null && message.getType() == OutboundMessage.Type.LOGON) {
             arrivals.inheritBurst(stream.getBurstCount());
         }
-        if (message == null
-                || slowStart.delaysMessage(message, stream, nowNs)
-                || (arrivals != null && (throttle.pollAllowance(nowNs) <= 0 || !arrivals.hasRoom(nowNs)))) {
+        if (message == null || (arrivals != null && (throttle.pollAllowance(nowNs) <= 0 || !arrivals.hasRoom(nowNs)))) {
             return null;
         }
         if (isSentRequest(message) && isWithheld(message, wallClockNs)) {
