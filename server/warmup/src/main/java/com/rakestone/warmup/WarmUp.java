@@ -25,6 +25,10 @@ public final class WarmUp {
     private static final int PRICE_UPDATE_COUNT = 700;
     private static final int REQUESTS_PER_PRICE_UPDATE = 64;
     private static final long FAULT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** A stall precedes each takeover. Without one, a resend has too few messages to get its code compiled. */
+    private static final long STALL_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final long FIRST_ORDER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long SUSPENSION_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -114,10 +118,16 @@ public final class WarmUp {
 
     static void runUntil(WarmUpCluster cluster, BooleanSupplier isDone) {
         IntervalTimer faultTimer = new IntervalTimer(FAULT_INTERVAL_NS, System.nanoTime());
+        boolean isStalled = false;
         while (!isDone.getAsBoolean()) {
             cluster.runDutyCycle();
-            if (faultTimer.pollTick(System.nanoTime())) {
+            long nowNs = System.nanoTime();
+            if (faultTimer.pollTick(nowNs)) {
                 cluster.replacePrimary();
+                isStalled = false;
+            } else if (!isStalled && faultTimer.getDelayNs(nowNs) <= STALL_DURATION_NS) {
+                cluster.stallFixVenues();
+                isStalled = true;
             }
         }
     }

@@ -105,6 +105,10 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
         ouchVenues.forEach(WarmUpOuchVenue::runDutyCycle);
     }
 
+    void stallFixVenues() {
+        fixVenues.forEach(WarmUpFixVenue::stallConnection);
+    }
+
     /** Ends the primary's epoch in each of the three ways in turn. */
     void replacePrimary() {
         for (WarmUpGateway gateway : gateways) {

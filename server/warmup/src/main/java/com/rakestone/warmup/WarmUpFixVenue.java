@@ -30,6 +30,13 @@ final class WarmUpFixVenue implements AutoCloseable {
 
     private record Message(String type, String fields) {}
 
+    /** What the current connection loses, so that the next primary has to resend it or request it. */
+    private enum Loss {
+        NONE,
+        INPUT,
+        OUTPUT
+    }
+
     private final TransportContext transport;
     private final Listener listener;
     private final String compIds;
@@ -40,6 +47,8 @@ final class WarmUpFixVenue implements AutoCloseable {
     private final StringBuilder input = new StringBuilder();
     private final StringBuilder output = new StringBuilder();
     private @Nullable Socket socket;
+    private Loss loss = Loss.NONE;
+    private int stallCount;
     private int nextInboundNumber = 1;
     private int nextOutboundNumber = 1;
 
@@ -66,6 +75,11 @@ final class WarmUpFixVenue implements AutoCloseable {
         }
     }
 
+    /** Until the next connection, discards the requests or the reports, in turn. */
+    void stallConnection() {
+        loss = stallCount++ % 2 == 0 ? Loss.INPUT : Loss.OUTPUT;
+    }
+
     @Override
     public void close() {
         CloseHelper.closeAll(socket, listener);
@@ -78,6 +92,9 @@ final class WarmUpFixVenue implements AutoCloseable {
             }
             input.append(StandardCharsets.US_ASCII.decode(receiveBuffer.flip()));
         }
+        if (loss == Loss.INPUT) {
+            input.setLength(0);
+        }
         int startIndex = 0;
         for (int index = input.indexOf(TRAILER_START);
                 index >= 0 && index + TRAILER_LENGTH <= input.length();
@@ -87,7 +104,9 @@ final class WarmUpFixVenue implements AutoCloseable {
             startIndex = index + TRAILER_LENGTH;
         }
         input.delete(0, startIndex);
-        if (!output.isEmpty()) {
+        if (loss == Loss.OUTPUT) {
+            output.setLength(0);
+        } else if (!output.isEmpty()) {
             output.delete(0, current.write(StandardCharsets.US_ASCII.encode(output.toString())));
         }
     }
@@ -195,6 +214,7 @@ final class WarmUpFixVenue implements AutoCloseable {
     private void disconnect() {
         CloseHelper.close(socket);
         socket = null;
+        loss = Loss.NONE;
         input.setLength(0);
         output.setLength(0);
     }
