@@ -401,6 +401,7 @@
     <field name="firstSequenceNumber" id="1" type="uint32"/>
     <field name="tradingDay" id="2" type="int32"/>
     <field name="sessionId" id="3" type="uint16"/>
+    <field name="isResent" id="4" type="uint8" description="Whether every report has PossDupFlag"/>
   </sbe:message>
 
   <!-- Version 5. An event of an OUCH session's connection. Ignored unless epoch is that of the batch. -->

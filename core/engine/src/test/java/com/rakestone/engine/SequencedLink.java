@@ -160,18 +160,22 @@ final class SequencedLink {
     static byte[] encodeEntry(int sessionId, InboundMessage message) {
         AnswerRunWriter run = new AnswerRunWriter(sessionId);
         if (AnswerRunWriter.isEncodable(message) && run.tryAppendMessage(message)) {
-            UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + run.getLength()]);
-            frame.putBytes(
-                    Frame.putHeader(frame, 0, AnswerRunEntryEncoder.TEMPLATE_ID, run.getLength()),
-                    run.getBytes(),
-                    0,
-                    run.getLength());
-            return frame.byteArray();
+            return encodeRun(run);
         }
         int bodyLength = InboundMessageCodec.computeBodyLength(message);
         UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + bodyLength]);
         int bodyOffset = Frame.putHeader(frame, 0, InboundMessageCodec.getEntryType(message), bodyLength);
         new InboundMessageCodec().encodeBody(sessionId, message, frame, bodyOffset);
+        return frame.byteArray();
+    }
+
+    static byte[] encodeRun(AnswerRunWriter run) {
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + run.getLength()]);
+        frame.putBytes(
+                Frame.putHeader(frame, 0, AnswerRunEntryEncoder.TEMPLATE_ID, run.getLength()),
+                run.getBytes(),
+                0,
+                run.getLength());
         return frame.byteArray();
     }
 

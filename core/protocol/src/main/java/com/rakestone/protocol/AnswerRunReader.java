@@ -29,6 +29,7 @@ public final class AnswerRunReader {
     private byte[] bytes = {};
     private int tradingDay;
     private long sequenceNumber;
+    private int prefixLength;
     private long header;
     private int recordOffset;
     private int detailsOffset;
@@ -66,6 +67,9 @@ public final class AnswerRunReader {
                         body, bodyOffset + AnswerRunEntryDecoder.firstSequenceNumberEncodingOffset()))
                 - 1;
         tradingDay = LittleEndian.getInt(body, bodyOffset + AnswerRunEntryDecoder.tradingDayEncodingOffset());
+        prefixLength = body[bodyOffset + AnswerRunEntryDecoder.isResentEncodingOffset()] == 0
+                ? 0
+                : AnswerRunFormat.RESENT_PREFIX_LENGTH;
         nextOffset = bodyOffset + AnswerRunEntryDecoder.BLOCK_LENGTH;
         // The limit bounds the work of one entry.
         endOffset = bodyLength > ReportRunWriter.MAX_BODY_LENGTH ? bodyOffset : bodyOffset + bodyLength;
@@ -74,18 +78,19 @@ public final class AnswerRunReader {
 
     /** Moves to the next record. Returns false if there is no complete one. */
     public boolean nextRecord() {
-        if (nextOffset + AnswerRunFormat.MIN_RECORD_LENGTH > endOffset) {
+        int headerOffset = nextOffset + prefixLength;
+        if (headerOffset + AnswerRunFormat.MIN_RECORD_LENGTH > endOffset) {
             return false;
         }
-        header = LittleEndian.getLong(bytes, nextOffset);
-        int offset = nextOffset + Long.BYTES + sumLengths(AnswerRunFormat.VALUE_COUNT);
+        header = LittleEndian.getLong(bytes, headerOffset);
+        int offset = headerOffset + Long.BYTES + sumLengths(AnswerRunFormat.VALUE_COUNT);
         int length = offset + VenueDetails.HEADER_LENGTH > endOffset
                 ? endOffset
                 : VenueDetails.getEncodedLength(bytes, offset);
         if (length > endOffset - offset) {
             return false;
         }
-        recordOffset = nextOffset;
+        recordOffset = headerOffset;
         detailsOffset = offset;
         nextOffset = offset + length;
         sequenceNumber++;
@@ -108,6 +113,16 @@ public final class AnswerRunReader {
     /** Returns the MsgSeqNum of the record that {@link #nextRecord} moves to. */
     public long getNextSequenceNumber() {
         return sequenceNumber + 1;
+    }
+
+    /** No record of the run has a higher MsgSeqNum. */
+    public long getMaxSequenceNumber() {
+        return sequenceNumber + (endOffset - nextOffset) / AnswerRunFormat.MIN_RECORD_LENGTH;
+    }
+
+    /** Returns whether the run's reports have PossDupFlag. */
+    public boolean isResent() {
+        return prefixLength != 0;
     }
 
     public boolean hasType(InboundType type) {
@@ -174,7 +189,7 @@ public final class AnswerRunReader {
 
     /** The texts of {@code message} are views of the body. */
     public void decodeMessage(InboundMessage message) {
-        message.resetNumbers(sequenceNumber, false);
+        message.resetNumbers(sequenceNumber, isResent());
         InboundType type = InboundType.get(getCode(AnswerRunFormat.TYPE_SHIFT));
         message.setEnums(
                 AnswerRunFormat.isEncodable(type) ? type : InboundType.IGNORED,
@@ -182,6 +197,12 @@ public final class AnswerRunReader {
                 Side.NULL_VAL,
                 VenueOrderStatus.get(getCode(AnswerRunFormat.STATUS_SHIFT)));
         message.hasOrderState = true;
+        if (message.isResentAcceptance()) {
+            int offset = recordOffset - prefixLength;
+            message.accountId = LittleEndian.getInt(bytes, offset);
+            message.symbolId = LittleEndian.getInt(bytes, offset + AnswerRunFormat.RESENT_SYMBOL_OFFSET);
+            message.side = Side.get(LittleEndian.getUnsignedByte(bytes, offset + AnswerRunFormat.RESENT_SIDE_OFFSET));
+        }
         message.tradingDay = tradingDay;
         message.strategyId = getStrategyId();
         readValues();
@@ -211,6 +232,7 @@ public final class AnswerRunReader {
     private static Map<String, Object> describeMessage(InboundMessage message) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("sequenceNumber", message.sequenceNumber);
+        fields.put("isPossibleDuplicate", message.isPossibleDuplicate);
         fields.put("type", message.type);
         fields.put("reason", message.reason);
         fields.put("strategyId", message.strategyId);

@@ -11,8 +11,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Builds the body of one session's AnswerRunEntry, in the {@link AnswerRunFormat}. */
 public final class AnswerRunWriter {
-    private static final int MAX_RECORD_LENGTH =
-            (1 + AnswerRunFormat.VALUE_COUNT) * Long.BYTES + VenueDetails.MAX_LENGTH;
+    private static final int MAX_RECORD_LENGTH = AnswerRunFormat.RESENT_PREFIX_LENGTH
+            + (1 + AnswerRunFormat.VALUE_COUNT) * Long.BYTES
+            + VenueDetails.MAX_LENGTH;
 
     /** A record is written before its length is known, so one may exceed the longest body. */
     private final byte[] bytes = new byte[ReportRunWriter.MAX_BODY_LENGTH + MAX_RECORD_LENGTH];
@@ -25,6 +26,7 @@ public final class AnswerRunWriter {
 
     private int valueOffset;
     private int tradingDay;
+    private boolean isResent;
     private long nextSequenceNumber;
 
     public AnswerRunWriter(int sessionId) {
@@ -37,10 +39,10 @@ public final class AnswerRunWriter {
         FixOrderId originalId = message.originalId;
         return message.hasOrderState
                 && AnswerRunFormat.isEncodable(message.type)
-                && !(message.isPossibleDuplicate || message.isPossibleResend)
+                && !message.isPossibleResend
                 && message.sequenceNumber > 0
                 && message.sequenceNumber <= InboundMessageCodec.MAX_SEQUENCE_NUMBER
-                && message.side == Side.NULL_VAL
+                && (message.isResentAcceptance() ? hasOnlyOrderKey(message) : message.side == Side.NULL_VAL)
                 && message.scaleCode == Scale.DEFAULT_CODE
                 && message.rejectCode <= ABSENT
                 && message.unknownAccount.isEmpty()
@@ -56,16 +58,28 @@ public final class AnswerRunWriter {
                         || message.clientOrderId == originalId.getClientOrderId());
     }
 
+    /** The entry of a resent acceptance has room for an execution's terms and for instructions, and so less for its text. */
+    private static boolean hasOnlyOrderKey(InboundMessage message) {
+        return (message.executionId | message.referencedExecutionId | message.quantity | message.price) == 0
+                && !message.hasInstructions
+                && message.text.length() < InboundMessageCodec.MAX_TEXT_LENGTH;
+    }
+
     /** Returns false if the run is full or {@code message} does not continue it. An empty run takes any encodable message. */
     public boolean tryAppendMessage(InboundMessage message) {
         if (length == 0) {
-            header.firstSequenceNumber(message.sequenceNumber).tradingDay(message.tradingDay);
+            isResent = message.isPossibleDuplicate;
+            header.firstSequenceNumber(message.sequenceNumber)
+                    .tradingDay(message.tradingDay)
+                    .isResent((short) (isResent ? 1 : 0));
             length = AnswerRunEntryEncoder.BLOCK_LENGTH;
             tradingDay = message.tradingDay;
-        } else if (message.sequenceNumber != nextSequenceNumber || message.tradingDay != tradingDay) {
+        } else if (message.sequenceNumber != nextSequenceNumber
+                || message.tradingDay != tradingDay
+                || message.isPossibleDuplicate != isResent) {
             return false;
         }
-        int endOffset = putRecord(message);
+        int endOffset = putRecord(message, isResent ? putResentPrefix(message) : length);
         if (endOffset > ReportRunWriter.MAX_BODY_LENGTH) {
             return false;
         }
@@ -91,11 +105,19 @@ public final class AnswerRunWriter {
         length = 0;
     }
 
+    /** Returns the offset after the prefix. */
+    private int putResentPrefix(InboundMessage message) {
+        LittleEndian.putInt(bytes, length, message.accountId);
+        LittleEndian.putInt(bytes, length + AnswerRunFormat.RESENT_SYMBOL_OFFSET, message.symbolId);
+        bytes[length + AnswerRunFormat.RESENT_SIDE_OFFSET] = (byte) message.side.value();
+        return length + AnswerRunFormat.RESENT_PREFIX_LENGTH;
+    }
+
     /** Returns the offset after the record. */
-    private int putRecord(InboundMessage message) {
+    private int putRecord(InboundMessage message, int offset) {
         long requestId = message.requestId.getClientOrderId();
         boolean hasOriginal = message.originalId.isPresent();
-        valueOffset = length + Long.BYTES;
+        valueOffset = offset + Long.BYTES;
         long lengthCodes = putValue(0, requestId)
                 | putValue(1, hasOriginal ? message.originalId.getClientOrderId() ^ requestId : 0)
                 | putAmount(2, message.orderQuantity)
@@ -105,7 +127,7 @@ public final class AnswerRunWriter {
                 | putAmount(6, message.averagePrice);
         LittleEndian.putLong(
                 bytes,
-                length,
+                offset,
                 (char) message.strategyId
                         | (long) message.type.value() << AnswerRunFormat.TYPE_SHIFT
                         | (long) message.reason.value() << AnswerRunFormat.REASON_SHIFT

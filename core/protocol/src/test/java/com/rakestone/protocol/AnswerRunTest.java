@@ -105,7 +105,8 @@ class AnswerRunTest {
 
     /** Each field that a record lacks is set in one of twenty messages. */
     private InboundMessage createMessage(long sequenceNumber) {
-        InboundMessage message = new InboundMessage().reset(drawValue(InboundType.values()), sequenceNumber, isRare());
+        InboundMessage message =
+                new InboundMessage().reset(drawValue(InboundType.values()), sequenceNumber, sequenceNumber % 64 < 24);
         message.hasOrderState = !isRare();
         message.isPossibleResend = isRare();
         message.tradingDay = isRare() ? TRADING_DAY - 1 : TRADING_DAY;
@@ -119,7 +120,11 @@ class AnswerRunTest {
                 : (random.nextBoolean() ? message.requestId : message.originalId).getClientOrderId();
         message.reason = drawValue(Reason.values());
         message.orderStatus = drawValue(VenueOrderStatus.values());
-        message.side = isRare() ? Side.SELL : Side.NULL_VAL;
+        message.side = isRare() != message.isResentAcceptance() ? Side.SELL : Side.NULL_VAL;
+        message.accountId = random.nextInt();
+        message.symbolId = random.nextInt();
+        message.quantity = isRare() ? 1 : 0;
+        message.hasInstructions = isRare();
         message.rejectCode = isRare() ? 0 : InboundMessage.ABSENT;
         message.orderQuantity = drawNumber();
         message.orderPrice = drawNumber();

@@ -56,6 +56,8 @@ final class Connections {
     /** Each connection takes a new slot for its Logon, because the venue may have consumed that of the previous one. */
     void startConnection(int sessionId, long logonNumber) {
         endConnection(sessionId);
+        // Otherwise each resent report would scan the requests in doubt for those of its order.
+        fix.sentRequests.implied.storeSessionRequests(sessionId);
         layers.set(sessionId, SequencedSessionTable.CONNECTION_EPOCH, context.epoch);
         layers.set(sessionId, SequencedSessionTable.LOGON_NUMBER, logonNumber);
         layers.setFlag(sessionId, SequencedSessionTable.HAS_NO_RESENDS, false);

@@ -59,11 +59,15 @@ final class PlainAnswers {
         long[] words = layers.getWords();
         long layer = layers.getOffset(sessionId);
         long expectedNumber = NEXT_INBOUND_NUMBER.get(words, layer);
+        long gapEndNumber = SequencedSessionTable.GAP_END_NUMBER.get(words, layer);
         return SequencedSessionTable.isLoggedOn(words, layer)
                 && record.getNextSequenceNumber() == expectedNumber
                 && expectedNumber >= SequencedSessionTable.REPLAY_END_NUMBER.get(words, layer)
-                && !SequencedSessionTable.GAP_END_NUMBER.isSet(words, layer)
-                && !SequencedSessionTable.DEFERRED_RESEND_SLOT.isSet(words, layer)
+                // The message that closes a gap also starts a deferred resend.
+                && (gapEndNumber == 0
+                        ? !SequencedSessionTable.DEFERRED_RESEND_SLOT.isSet(words, layer)
+                        : record.getMaxSequenceNumber() < gapEndNumber)
+                && !SequencedSessionTable.REPETITION_END_NUMBER.isSet(words, layer)
                 && !SequencedSessionTable.AWAITS_FIRST_REPORT.isSet(words, layer)
                 && !SequencedSessionTable.HAS_DISCARDED_REPORTS.isSet(words, layer)
                 && record.getTradingDay() == state.group.getTradingDay()

@@ -146,7 +146,7 @@ public final class SequencedSessions {
         boolean isPlain = plainAnswers.isPlainRun(sessionId);
         while (runReader.nextRecord()) {
             if (isPlain && plainAnswers.tryApplyRecord(sessionId)) {
-                if (inbound.tryEndStalledConnection(sessionId)) {
+                if (!runReader.isResent() && inbound.tryEndStalledConnection(sessionId)) {
                     isPlain = false;
                     updatePoolMember(sessionId);
                 }
