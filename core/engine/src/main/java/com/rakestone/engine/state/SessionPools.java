@@ -132,6 +132,10 @@ public final class SessionPools extends SmallTable {
         return IntStream.rangeClosed(IDLE, CONNECTING).allMatch(tier -> getCursor(poolId, tier) == 0);
     }
 
+    public boolean hasOpenMember(int poolId) {
+        return (getCursor(poolId, IDLE) | getCursor(poolId, BUSY) | getCursor(poolId, OPEN_STANDBY)) != 0;
+    }
+
     /** Follows each change of a session's connection, outage or break. Returns whether a member has changed its tier. */
     public boolean updateMember(int sessionId) {
         if (!sessions.isSet(sessionId, POOL_ID)) {

@@ -24,6 +24,10 @@ public final class PoolMoves {
             return;
         }
         int poolId = state.sessions.getInt(sourceId, SessionTable.POOL_ID);
+        if (!state.pools.hasOpenMember(poolId)) {
+            // During a takeover, each refused logon would scan its session's whole queue.
+            return;
+        }
         if (state.backlog.hasRequests(sourceId)) {
             if (state.pools.findOpenSession(poolId) == 0) {
                 return;

@@ -14,6 +14,7 @@ import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.RowBatch;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -23,12 +24,19 @@ import com.rakestone.protocol.sbe.Reason;
  * adapter's omission entry or a venue's answer to a logon, never a clock. See journal/withheld-orders.md.
  */
 public final class UnsentRequests {
+    private static final int PREFETCHED_REQUEST_COUNT = 64;
+
     private final EngineServices services;
     private final State state;
     private final OrderTable orders;
     private final RequestTable requests;
     private final ReplaceChainTable aliases;
     private final OrderLifecycle lifecycle;
+    private final RowBatch prefetchedOrders = new RowBatch(PREFETCHED_REQUEST_COUNT);
+
+    /** Keeps the JIT compiler from removing the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long loadedSum;
 
     public UnsentRequests(EngineServices services) {
         this.services = services;
@@ -73,12 +81,26 @@ public final class UnsentRequests {
                     sessionId,
                     (kind, order, argument) -> findEndReason(kind, order, argument, wallClockNs) != Reason.NONE);
         }
+        long prefetchEndNumber = 0;
         for (long number = requests.findNextNumber(sessionId, venueRequestNumber);
                 number != VenueQueue.NO_REQUEST;
                 number = requests.findNextNumber(sessionId, number)) {
+            if (number >= prefetchEndNumber) {
+                prefetchEndNumber = number + PREFETCHED_REQUEST_COUNT;
+                prefetchOrders(sessionId, number, prefetchEndNumber);
+            }
             int request = requests.findRow(sessionId, number);
             endRequest(request, findEndReason(request, wallClockNs));
         }
+    }
+
+    /** The orders of a takeover's backlog have left the cache. See journal/failover-time.md. */
+    private void prefetchOrders(int sessionId, long firstNumber, long endNumber) {
+        for (long number = firstNumber; number < endNumber; number++) {
+            prefetchedOrders.addRow(requests.getInt(requests.locateRow(sessionId, number), RequestTable.ORDER));
+        }
+        loadedSum += prefetchedOrders.loadRows(orders);
+        prefetchedOrders.clear();
     }
 
     /** Returns whether a request that is proven unsent has ended, because it must not be sent any more. */

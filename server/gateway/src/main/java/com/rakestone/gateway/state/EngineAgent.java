@@ -12,12 +12,16 @@ import com.rakestone.gateway.session.VenueFeed;
 import com.rakestone.protocol.timing.Probe;
 import com.rakestone.replication.Takeover;
 import com.rakestone.storage.journal.Batch;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /** Applies committed batches and, on the primary, passes what they produce to the venue and event stages. */
 public final class EngineAgent implements Agent, AutoCloseable {
+    /** For this long after a takeover, a backlog has precedence over a snapshot's scan, which takes a tenth of the time. */
+    private static final long SNAPSHOT_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final StageChannels channels;
     private final ReplicatedState state;
     private final Engine liveEngine;
@@ -41,6 +45,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private @Nullable Takeover takeover;
 
     private long servingEpoch;
+    private long servingStartTimeNs;
 
     /** Loads the latest snapshot, if there is one. */
     public EngineAgent(
@@ -101,7 +106,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
                 .appliedPosition
                 .publishPosition(state.getEngine().getAppliedIndex(), state.getJournalTimeNs());
         channels.engine().tasks.runNextTask();
-        return workCount + pollSnapshot();
+        return workCount + pollSnapshot(nowNs);
     }
 
     @Override
@@ -170,7 +175,10 @@ public final class EngineAgent implements Agent, AutoCloseable {
     }
 
     /** Returns the work count. */
-    private int pollSnapshot() {
+    private int pollSnapshot(long nowNs) {
+        if (servingEpoch != 0 && budget.isExhausted() && nowNs - servingStartTimeNs < SNAPSHOT_PAUSE_NS) {
+            return 0;
+        }
         int workCount = state.pollSnapshot(budget.getEntryCount());
         if (servingEpoch == 0 && workCount > 0) {
             // Another duty cycle follows at once, but no spin follows the snapshot's last step.
@@ -193,6 +201,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         long epoch = activeTakeover == null ? 0 : activeTakeover.epoch();
         if (epoch != servingEpoch) {
             servingEpoch = epoch;
+            servingStartTimeNs = clock.nanoTime();
             if (activeTakeover != null) {
                 coldStartGate.onTakeover(activeTakeover);
             }
