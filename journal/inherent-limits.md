@@ -1,6 +1,6 @@
 # Limits of the design
 
-Reviewed independently, by reading.
+Reviewed independently, by reading, apart from the rows on retries, derived files, clocks, the rate limit, removed sessions, `promote` and executions without Account, which are newer.
 
 Each row is a case in which the gateway does less than a literal reading of a promise. The arguments are from reading the design. A case that still breaks a promise is
 also among the [known issues](../docs/known-issues.md). Not every limit is inherent: a row says so if it is a choice, or if a fix is possible and not built.
@@ -11,14 +11,15 @@ also among the [known issues](../docs/known-issues.md). Not every limit is inher
 | A sell fills above its band's top and takes the filled notional over the limit | A sell has no highest price, so no finite reservation covers it. The gateway reserves the band's top. Here an acked order causes the excess. | 3 |
 | A partitioned `per-venue` group keeps its allocation after a limit cut | The group cannot learn of the cut. An expiring allocation would end that, but would stop the group's trading in every partition, against promise 5. The command reports `PENDING`. | 3, for the new limit |
 | Another group acks an order just after a bust | See [allocations](allocations.md#a-bust-in-another-group). | 3 |
-| After a delay, a venue receives more than the rate limit in one second | Acked orders would have to wait or be canceled. Pacing them is possible, and is not built. | The rate limit, at the venue |
+| After a delay, a venue receives more than the rate limit in one second | The limit counts admissions, and none exceeds it. Any delay after the write can compress the arrivals, so only waiting for the venue's answers bounds them. A session's throttle does that. Doing it for each account is possible, and is not built: every order would pay for a second window, and an account at its limit would never work off a backlog. | The rate limit, at the venue |
 | A group denies by its fixed share of a strategy's or the firm's limit while another has headroom, and the breaker halts a strategy in one group | A documented choice: `per-account` groups exchange nothing on the order path, and the shares never exceed the limit. `--weights` moves them. | No |
 | A member group with an unanswered overdraft denies reducing orders while it cannot reach the home group | The member holds only a part of the position, so it [cannot tell](open-notional.md#a-bust-in-a-member-group) that an order reduces it. Admitting it could break promise 3, and [an attempt](bugs/open-limit-faults.md#attempts) admitted an order over the limit that was not reducing. It is the partition case of `ALLOCATION_UNAVAILABLE`. | That a reducing order passes the open notional limit |
 | A group that is formatted under a removed group's ID, while no other group answers, starts with the file's routes | The manual requires an unused ID. On that host, the command and the files equal those of a new cluster's first group, which has no other group to ask. See [the reused ID](bugs/reused-group-id.md). | No; `format` of an existing group is outside the fault model |
 | `exposure` and `limits show` above 1,024 rows are not from one journal index | A documented choice: one step for a million rows would stall the orders. Each row was in force while the command ran. | No |
 | A file command that is interrupted leaves its new names, which use capacity | A name's ID is in the journal and on other threads, so it is never freed. The repeated command uses the same names, and a name alone permits no order. | No |
 | Enabling self-trade prevention visits the account's orders in one step | It took 239 ms with a million orders, and the default capacity is two million. Steps are possible, and are not built. | No; it is under one second |
-| A forward step of the primary's clock ends queued requests | A choice: a suspension of a host with all three replicas [looks the same](withheld-orders.md), and correcting that would send stale orders. Asking a standby on another host is possible, and is not built. | Exactly once. Promise 2, at most once, holds |
+| A forward step of the primary's clock ends queued requests | A choice: a suspension of the host [looks the same](withheld-orders.md#deadlines-across-a-takeover-in-journal-time-version-5), and correcting that would send stale orders. Asking a standby on another host is possible, and is not built. | Exactly once. Promise 2, at most once, holds |
+| After a reboot, the wall clock's error changes a send deadline | No other clock spans a reboot of all hosts. A short outage and a long one with a setback give the same readings; one requires the send, and the other forbids it. | The deadline; none of the five |
 | An acked order ends unsent at a halt | A halt must stop it. The strategy gets a final event. | No |
 | An acked order ends unsent after 3 s of outage | A choice of default: sending it later would trade a stale order. The strategy gets a final event, and `send_deadline_ms = 0` turns the deadline off. | Exactly once. Promise 2, at most once, holds |
 | An ID can be used once in each group | It is no retry: its venue or account differs, so these are two orders, and each reaches its venue once. No venue gets the ID twice, because a strategy must reach each venue through one group. Released programs may have a counter for each group, so no rule may refuse it. Groups share no journal, so a check would also put a round trip on each order, and deny all of them in a partition. | No; promise 2 states the scope |
@@ -50,6 +51,9 @@ also among the [known issues](../docs/known-issues.md). Not every limit is inher
 | The idle spare of a distant FIX venue fetches its busts late | A choice: only a logon fetches them, and a frozen host keeps a logon. A logon in each second blocked the spare 11.7% of the time. See [the attempt](bugs/spare-fetches-busts-late.md). | 3, through the wrong position |
 | With TLS 1.3, a venue on MINA 2.1.4 can leave a Logon unread | The fault is the venue's. The gateway reconnects after 3 s of silence, and cannot tell that from a slow venue sooner. | No; the venue is down |
 | A `--command-id` is reused after 528,384 further commands | Arbitrary IDs cannot be remembered for ever in bounded memory. See [the late retry](bugs/late-command-retry.md). | That a command applies once, beyond the documented bound |
+| A FIX execution without Account, of an order before the previous trading day, is not booked if its strategy had several accounts there | The venue has withheld the account, and the group's record of the order has expired. Any choice could be the wrong account, so it is a break. A search of the archives is possible, and is not built; no bounded store covers every age. | 3, until the operator's adjustment |
+| A removed FIX session gets no busts once every disk that had its saved settings is replaced | The operator has deleted the settings from the file, and they have credentials, which the journal, its backups and its archives must not have. Without them no logon is possible. Copying the file to a rebuilt replica is possible, and is not built. | 3, with an alarm |
+| After `promote`, the former site can trade at a FIX or OUCH venue | A site that is cut off cannot learn of the promotion, and looks to itself like one whose learner has failed. Neither protocol has an epoch, so only the venue can exclude it, by the credentials. A lease from the other site would stop trading at each loss of that site. | 2 and 3, outside the fault model |
 | A late execution without a time counts as later than a load's cutoff | Only the venue knows when it made the execution, so equal inputs have two true positions. See [cutoffs](position-cutoffs.md). | 3, if the file includes it |
 | Two hosts run one replica under one address: a virtual machine is cloned with its memory, or a replica that is forced to join takes the address of a host that still runs | A clone has the original's keys, disk, sync marker and open epoch, so no message tells the two apart. A peer admits one process for each ID, but each copy can reach another peer. It takes an operator's action, and is outside the fault model. | No |
 | A flood that sends bytes from the operator's own address evicts some handshakes of a `kill` | Nothing tells them apart before the authentication. The choice is random, so the client's retries get through. | That a kill overtakes handshakes |

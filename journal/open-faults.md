@@ -29,8 +29,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | An idle FIX standby session whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `StandbySessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
 | A FIX venue that still reads a stalled connection after the session's next logon can receive more than the throttle in that second. | `ThrottleScenarioTest.burstFromAStalledConnectionIsWithinTheSuccessorsThrottle` |
-| After a reboot of all hosts, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinARebootDoesNotChangeADeadline` |
-| If a new primary has just restarted, and its voter's clock has just jumped forward or its voter's host was suspended, the new primary's clock offset can end queued requests unsent or extend their deadline. | `StaleRequestScenarioTest.clockOffsetOfARestartedSuccessorEndsNoRequestAfterTheVotersForwardStep` |
+| A new primary that has heard no other since its host's reboot trusts its wall clock, whose error can end a send deadline early or extend it. | `StaleRequestScenarioTest.clockOffsetWithinARebootDoesNotChangeADeadline` |
 | A `--command-id` retry after 528,384 further commands is applied again, so a late `resume` can end a later kill. | `FormerCommandTableTest.commandIdIsRetainedBeyondTheCapacity` |
 
 ## Wrong or missing answers
@@ -41,7 +40,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
 | After a restore, the retry of an order whose denial was lost can be acked. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
 | A forward step of the primary's clock, or of its successor's just before a takeover, can end queued requests unsent. | `StaleRequestScenarioTest.forwardStepOfThePrimaryClockEndsNoRequest` |
-| If a new primary and its voter have both just restarted, a clock that is ahead of the previous primary's, or behind it by more than the outage, can end queued requests unsent. | `StaleRequestScenarioTest.clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest` |
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
 | `drop-copy` refuses an account whose only strategy `config apply` has removed, and cannot find a removed strategy in a group where no other trades the account. `audit export` has the events. | `DropCopyTest.onlyStrategyOfAnAccountIsObservedAfterItsRemoval` |

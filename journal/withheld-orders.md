@@ -74,3 +74,24 @@ The request record grew from eight words to nine. The effect on throughput was n
 
 Two further failures were the check's. It blamed a new primary for the fenced frames that it still relayed for the old one, and a primary for completing a partly
 written frame after a halt. It now tells a relayed connection by its logon's epoch, and times a frame from its first byte, without the former tolerance of 50 ms.
+
+## Deadlines across a takeover, in journal time (version 5)
+
+The measured offset had gained a voter's report, a carried measurement, two corrections for steps and a bound from the sync marker, and four known issues remained. Two came from comparing two hosts' wall clocks.
+
+Now a replica records the primary's journal time minus its own clocks, from each heartbeat, in its sync marker. At a takeover that gives the time since the last batch, also after a restart, and the offset follows from it.
+A host without a record of its current boot has only its wall clock. `DeadlineClock` replaces `ClockOffsetMeter` and `PrimaryClockReport`.
+
+| Option | Assessment |
+|---|---|
+| The batches' journal time as it is | It is a lower bound, as the rate window needs: it omits a standby's pause, and all but 1.1 s of a whole group's outage. A deadline needs the upper one. |
+| Deadlines in journal time in the state machine and the adapters too | Not built. It would also end a third issue, a forward step that ends requests unsent. But the monotonic clock stops in a suspension, so a suspended majority would then send stale orders, which is worse. |
+| **The existing offset entry, computed from the continued journal time** | Chosen. No table or entry changes, and the order path has one store less for each batch. |
+
+**Wrong guess: a host without a record can end the queued requests,** which would have ended the fourth issue. It was built, and passed the tests of ordinary failovers, where [an earlier attempt](bugs/deadline-after-clock-setback.md) had failed.
+But it canceled acked orders, with correct clocks and within their deadlines, in `tradingResumesAfterPowerLossOnEveryHost` and `damagedTailDoesNotBlockRecoveryOfBothPeers`. A short reboot and a long one with a clock that has gone back
+give the same readings, and the first is the common one. So it was removed.
+
+**A mistake that a test found.** A voter whose clock had stepped forward kept its earlier samples for 2 s, took the role over, and counted the step as an outage. A vote now discards them.
+
+The price: a rebooted replica that wins before it has heard a primary no longer gets its voter's report. A standby that is paused from its first heartbeat until its takeover counts too little.

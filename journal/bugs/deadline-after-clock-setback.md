@@ -21,3 +21,5 @@ Counting deadlines in journal time alone was rejected by reasoning. That time co
 without a known offset covered that, but canceled an acked order in `failoverEndsNoRequestInDoubt`, where no clock is wrong. It was reverted.
 
 **Test.** `StaleRequestScenarioTest.clockOffsetAfterARestartOfTheGroupDoesNotChangeADeadline` and `Version4LimitRulesTest.clockThatIsBehindTheJournalEndsTheEarlierDeadlines`.
+
+**Since version 5,** [another mechanism](../withheld-orders.md#deadlines-across-a-takeover-in-journal-time-version-5) replaces this measurement and its unit test. The case of a reboot remains.

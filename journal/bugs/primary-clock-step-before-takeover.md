@@ -13,3 +13,5 @@ for an offset, and extend the deadlines.
 **Cost.** None found.
 
 **Test.** `StaleRequestScenarioTest.backwardStepOfThePrimaryClockJustBeforeATakeoverEndsNoRequest` and `ClockOffsetMeterTest`.
+
+**Since version 5,** [another mechanism](../withheld-orders.md#deadlines-across-a-takeover-in-journal-time-version-5) replaces this measurement and its unit test. `StaleRequestScenarioTest` has the cases, which now pass.

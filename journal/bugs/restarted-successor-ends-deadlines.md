@@ -18,3 +18,5 @@ with a larger setback, and one requires the send while the other forbids it.
 
 **Test.** `StaleRequestScenarioTest.clockOffsetOfARestartedSuccessorDoesNotChangeADeadline` and `handoverToARestartedReplicaWithAClockOffsetEndsNoRequest`.
 `clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest` is expected to fail.
+
+**Since version 5,** [another mechanism](../withheld-orders.md#deadlines-across-a-takeover-in-journal-time-version-5) replaces this measurement and its unit test. `StaleRequestScenarioTest` has the cases, which now pass.

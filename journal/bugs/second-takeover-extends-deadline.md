@@ -9,3 +9,5 @@
 **Cost.** None found.
 
 **Test.** `ClockOffsetMeterTest`.
+
+**Since version 5,** [another mechanism](../withheld-orders.md#deadlines-across-a-takeover-in-journal-time-version-5) replaces this measurement and its unit test. `StaleRequestScenarioTest` has the cases, which now pass.

@@ -12,3 +12,5 @@ so the voter then sends no report.
 
 **Test.** `StaleRequestScenarioTest.standbyClockStepWithoutAPrimaryDoesNotChangeADeadline`.
 `clockOffsetOfARestartedSuccessorEndsNoRequestAfterTheVotersForwardStep` is expected to fail.
+
+**Since version 5,** [another mechanism](../withheld-orders.md#deadlines-across-a-takeover-in-journal-time-version-5) replaces this measurement and its unit test. `StaleRequestScenarioTest` has the cases, which now pass.

@@ -108,7 +108,7 @@
     <field name="epoch" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- From protocol version 4: precedes a VoteGrant, if the voter knows the clock of the primary of its last batch. -->
+  <!-- Release 0.4.0 sends it before a VoteGrant. Later releases ignore it. -->
   <sbe:message name="PrimaryClockReport" id="21">
     <field name="epoch" id="1" type="int64" description="Of the vote"/>
     <field name="primaryEpoch" id="2" type="int64"/>

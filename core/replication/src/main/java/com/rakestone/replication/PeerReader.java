@@ -158,8 +158,8 @@ final class PeerReader implements FrameHandler {
             case PositionReplyDecoder.TEMPLATE_ID -> role.onPositionReply(peer, (PositionReplyDecoder) message);
             case PreVoteRequestDecoder.TEMPLATE_ID -> role.onPreVoteRequest(peer, (PreVoteRequestDecoder) message);
             case PreVoteGrantDecoder.TEMPLATE_ID -> role.onPreVoteGrant(peer, (PreVoteGrantDecoder) message);
-            case PrimaryClockReportDecoder.TEMPLATE_ID ->
-                role.onPrimaryClockReport((PrimaryClockReportDecoder) message);
+            // Only release 0.4.0 sends it.
+            case PrimaryClockReportDecoder.TEMPLATE_ID -> {}
             case VoteGrantDecoder.TEMPLATE_ID -> role.onVoteGrant(peer, (VoteGrantDecoder) message);
             case VoteRefusalDecoder.TEMPLATE_ID -> role.onVoteRefusal((VoteRefusalDecoder) message);
             case HandoverRequestDecoder.TEMPLATE_ID -> role.onHandoverRequest(peer, (HandoverRequestDecoder) message);

@@ -235,6 +235,7 @@ class RecoveryTest extends GroupFixture {
         standbyA.application.isBackPressured = false;
         group.awaitConvergence();
 
-        assertThat(standbyA.getStatus().appliedIndex()).isEqualTo(index + 1);
+        // The epoch's start, and the offset between the two hosts' wall clocks.
+        assertThat(standbyA.getStatus().appliedIndex()).isEqualTo(index + 2);
     }
 }

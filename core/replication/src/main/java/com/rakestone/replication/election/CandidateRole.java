@@ -1,6 +1,5 @@
 package com.rakestone.replication.election;
 
-import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.protocol.sbe.VoteGrantDecoder;
 import com.rakestone.protocol.sbe.VoteRefusalDecoder;
@@ -52,7 +51,6 @@ final class CandidateRole extends VotingRole {
         }
         if (!hasRequestedVotes) {
             hasRequestedVotes = true;
-            roles.clockOffset.beginElection();
             electionDeadline.restart();
         }
 
@@ -61,13 +59,6 @@ final class CandidateRole extends VotingRole {
             roles.becomeStandby("no quorum voted in epoch " + epoch);
         } else if (nextRequest.restartIfExpired()) {
             requestVotes();
-        }
-    }
-
-    @Override
-    public void onPrimaryClockReport(PrimaryClockReportDecoder report) {
-        if (hasRequestedVotes && report.epoch() == epoch && report.primaryEpoch() == log.journal.getLastEpoch()) {
-            roles.clockOffset.addVoterReport(report.wallClockTimeNs());
         }
     }
 

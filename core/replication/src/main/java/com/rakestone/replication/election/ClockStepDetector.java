@@ -31,7 +31,7 @@ final class ClockStepDetector {
     }
 
     private boolean isBackwardStep(long differenceNs) {
-        return differenceNs - previousDifferenceNs <= -ClockOffsetMeter.MIN_OFFSET_NS;
+        return differenceNs - previousDifferenceNs <= -DeadlineClock.MIN_OFFSET_NS;
     }
 
     private long readDifferenceNs() {

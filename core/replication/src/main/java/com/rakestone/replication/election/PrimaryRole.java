@@ -34,6 +34,7 @@ public final class PrimaryRole extends VotingRole {
     private final long epochStartIndex;
     private final Deadline quorumDeadline;
     private final Deadline commitDeadline;
+    private final Deadline nextClockSample;
     private final Takeover takeover;
     private final long[] durableIndexById;
     private final Predicate<Peer> isFollower = this::isFollowedBy;
@@ -65,6 +66,7 @@ public final class PrimaryRole extends VotingRole {
         quorumDeadline.restart();
         commitDeadline = new Deadline(context.clock(), COMMIT_STALL_TIMEOUT_NS);
         commitDeadline.restart();
+        nextClockSample = new Deadline(context.clock(), context.options().heartbeatIntervalNs());
     }
 
     /** Returns whether entries have waited for a second without any commit. */
@@ -164,11 +166,15 @@ public final class PrimaryRole extends VotingRole {
         }
         if (!hasStartedEpoch() && log.journal.hasCapacity(MAX_FIRST_BATCH_LENGTH)) {
             batchBuilder.append(Replica.EPOCH_STARTED_TYPE, new UnsafeBuffer(), 0, 0);
-            appendClockOffset(roles.clockOffset.getOffsetNs());
+            appendClockOffset(roles.deadlineClock.computeOffsetNs(log.journal.getLastJournalTimeNs()));
             sealBatch();
         } else if (canAppendClockStep()) {
             appendClockOffset(clockSteps.pollBackwardStepNs());
             sealBatch();
+        }
+        if (hasStartedEpoch() && nextClockSample.restartIfExpired()) {
+            roles.deadlineClock.sampleOwnTime(
+                    log.journalEditor.computeJournalTimeNs(context.clock().readMonotonicNs()));
         }
         advanceCommitIndex();
         observeCommitProgress();

@@ -4,7 +4,6 @@ import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.protocol.sbe.PreVoteGrantDecoder;
 import com.rakestone.protocol.sbe.PreVoteRequestDecoder;
-import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.protocol.sbe.VoteGrantDecoder;
 import com.rakestone.protocol.sbe.VoteRefusalDecoder;
@@ -64,8 +63,6 @@ public abstract class RoleState {
     public void onPreVoteGrant(Peer peer, PreVoteGrantDecoder grant) {}
 
     public void onVoteRequest(Peer peer, long epoch, LogPosition candidatePosition) {}
-
-    public void onPrimaryClockReport(PrimaryClockReportDecoder report) {}
 
     public void onVoteGrant(Peer peer, VoteGrantDecoder grant) {}
 

@@ -7,7 +7,6 @@ import com.rakestone.replication.Detection;
 import com.rakestone.replication.EpochOwners;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.Takeover;
-import com.rakestone.replication.log.JournalEditor;
 import com.rakestone.replication.log.JournalReceiver;
 import com.rakestone.replication.log.ReplicatedLog;
 import com.rakestone.replication.peer.Deadline;
@@ -16,7 +15,6 @@ import com.rakestone.replication.peer.Peers;
 import com.rakestone.storage.journal.JournalDamage;
 import com.rakestone.storage.metadata.Exclusion;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import org.agrona.concurrent.EpochNanoClock;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class RoleTransitions {
     private static final Logger LOG = LoggerFactory.getLogger(RoleTransitions.class);
 
-    final ClockOffsetMeter clockOffset;
+    final DeadlineClock deadlineClock;
     final PrimaryPreference preference;
 
     private final ElectionContext context;
@@ -57,7 +55,6 @@ public final class RoleTransitions {
     private boolean isRebootPlanned;
 
     /** The last epoch that this process has led, or 0. */
-    private long ledEpoch;
 
     /** {@code recoveryFactory} creates the recovering role from the reason for the recovery. */
     public RoleTransitions(
@@ -71,7 +68,8 @@ public final class RoleTransitions {
         this.recoveryFactory = recoveryFactory;
         peers = context.peers();
         log = context.log();
-        clockOffset = new ClockOffsetMeter(log.journalEditor, wallClock, context.clock()::readMonotonicNs);
+        deadlineClock =
+                new DeadlineClock(log.journalEditor.getSyncMarker(), wallClock, context.clock()::readMonotonicNs);
         preference = new PrimaryPreference(context.options(), context.clock(), peers);
         shutdownDeadline = new Deadline(context.clock(), context.options().quorumTimeoutNs());
         current = new StoppedRole(context, null);
@@ -174,19 +172,7 @@ public final class RoleTransitions {
         transitionTo(new CandidateRole(context, this, epoch, detection), detection.reason());
     }
 
-    /** Returns the current time on the wall clock of the last batch's primary, if this process knows that clock. */
-    OptionalLong estimatePrimaryClock() {
-        JournalEditor editor = log.journalEditor;
-        if (ledEpoch == 0 || ledEpoch != editor.getAppendedEpoch()) {
-            return clockOffset.estimatePrimaryClock();
-        }
-        // The monotonic clock omits a suspension, and the wall clock may have stepped back since the last batch.
-        long journalTimeNs = editor.computeJournalTimeNs(context.clock().readMonotonicNs());
-        return OptionalLong.of(Math.max(wallClock.nanoTime(), editor.getWallClockBaseNs() + journalTimeNs));
-    }
-
     void becomePrimary(Takeover takeover) {
-        ledEpoch = takeover.epoch();
         PrimaryRole primary = new PrimaryRole(context, this, application, wallClock, takeover);
         transitionTo(primary, "a quorum granted its votes");
         primary.startServingIfConfirmed();

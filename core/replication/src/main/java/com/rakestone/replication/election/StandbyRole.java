@@ -194,9 +194,7 @@ final class StandbyRole extends VotingRole {
     private void followOwner(Peer peer) {
         if (isVotePending && log.durableState.isPromiseSynced()) {
             isVotePending = false;
-            roles.estimatePrimaryClock()
-                    .ifPresent(timeNs ->
-                            peer.writer.sendPrimaryClockReport(epoch, log.journalEditor.getAppendedEpoch(), timeNs));
+            roles.deadlineClock.onVote();
             peer.writer.sendVoteGrant(epoch);
         }
         if ((receiver == null || receiver.hasEnded())

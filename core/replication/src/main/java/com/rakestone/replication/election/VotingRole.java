@@ -35,8 +35,7 @@ abstract class VotingRole extends RoleState {
         long peerEpoch = peer.heartbeat.activeEpoch();
         if (peer.heartbeat.role() == ReplicaRole.PRIMARY) {
             roles.preference.onPrimaryHeartbeat(peer);
-            roles.clockOffset.samplePrimaryHeartbeat(
-                    peerEpoch, peer.heartbeat.journalTimeNs(), context.clock().readMonotonicNs());
+            roles.deadlineClock.samplePrimaryHeartbeat(peer.heartbeat.journalTimeNs());
         }
         if (peer.heartbeat.role() == ReplicaRole.PRIMARY
                 && peerEpoch != epoch

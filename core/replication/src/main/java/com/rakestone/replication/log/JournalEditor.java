@@ -6,7 +6,6 @@ import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.Journal;
 import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.storage.snapshot.Snapshot;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,9 +16,6 @@ public final class JournalEditor {
 
     /** Ends the rate windows. A longer outage would also expire timeouts that no peer had a chance to meet. */
     private static final long MAX_COUNTED_OUTAGE_NS = TimeUnit.MILLISECONDS.toNanos(1100);
-
-    /** From this setback against the last batch, the state machine ends every send deadline unless an offset is journaled. */
-    private static final long MIN_EVIDENT_SETBACK_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final int replicaId;
     private final Journal journal;
@@ -37,8 +33,6 @@ public final class JournalEditor {
     private long primaryTimeBaseNs;
 
     private boolean hasPrimaryTime;
-    private long appendedEpoch;
-    private long wallClockBaseNs;
 
     JournalEditor(
             int replicaId,
@@ -79,26 +73,8 @@ public final class JournalEditor {
         primaryTimeBaseNs = journalTimeNs - monotonicNs;
     }
 
-    /** Returns the epoch of the journal's last batch if this process has appended it; otherwise 0. */
-    public long getAppendedEpoch() {
-        return hasReceiveTime ? appendedEpoch : 0;
-    }
-
-    /** Returns the wall-clock time minus the journal time of the last appended batch. */
-    public long getWallClockBaseNs() {
-        return wallClockBaseNs;
-    }
-
-    /**
-     * Returns by how much {@code wallClockNs} is at least behind the clock of the last batch's primary, or 0. The monotonic
-     * clock spans a restart of the process. It omits the batch's delay, so it cannot show that a deadline is still to come.
-     */
-    public long computeHiddenSetbackNs(long monotonicNs, long wallClockNs) {
-        OptionalLong appendTimeNs = syncMarker.findAppendTimeNs(journal.getLastJournalTimeNs());
-        long shownOutageNs = wallClockNs - syncMarker.getAppendedWallClockNs();
-        return appendTimeNs.isEmpty() || shownOutageNs <= -MIN_EVIDENT_SETBACK_NS
-                ? 0
-                : Math.max(0, monotonicNs - appendTimeNs.getAsLong() - shownOutageNs);
+    public SyncMarker getSyncMarker() {
+        return syncMarker;
     }
 
     /** Returns false if the journal's buffer is full. */
@@ -109,8 +85,6 @@ public final class JournalEditor {
         hasReceiveTime = true;
         receiveTimeNs = monotonicNs;
         syncMarker.recordAppend(batch.getJournalTimeNs(), batch.getWallClockTimeNs(), monotonicNs);
-        appendedEpoch = batch.getEpoch();
-        wallClockBaseNs = batch.getWallClockTimeNs() - batch.getJournalTimeNs();
         durableState.promiseEpoch(batch.getEpoch());
         return true;
     }

@@ -8,7 +8,6 @@ import com.rakestone.protocol.sbe.PeerHeartbeatEncoder;
 import com.rakestone.protocol.sbe.PositionRequestEncoder;
 import com.rakestone.protocol.sbe.PreVoteGrantEncoder;
 import com.rakestone.protocol.sbe.PreVoteRequestEncoder;
-import com.rakestone.protocol.sbe.PrimaryClockReportEncoder;
 import com.rakestone.protocol.sbe.RebootTicketReportEncoder;
 import com.rakestone.protocol.sbe.SnapshotCancelEncoder;
 import com.rakestone.protocol.sbe.SnapshotChunkEncoder;
@@ -43,7 +42,6 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  */
 public final class PeerWriter {
     private static final int FILE_OFFER_PROTOCOL_VERSION = 3;
-    private static final int CLOCK_REPORT_PROTOCOL_VERSION = 4;
 
     private final MemberReportEncoder memberReport = new MemberReportEncoder();
     private final PositionRequestEncoder positionRequest = new PositionRequestEncoder();
@@ -156,21 +154,6 @@ public final class PeerWriter {
                 .epoch(epoch)
                 .lastEpoch(lastPosition.epoch())
                 .lastIndex(lastPosition.index()));
-    }
-
-    /** Sends nothing if the peer's build lacks the frame, or if a peer would refuse {@code wallClockTimeNs}. */
-    public void sendPrimaryClockReport(long epoch, long primaryEpoch, long wallClockTimeNs) {
-        Connection connection = peer.getConnection();
-        if (connection != null
-                && connection.getProtocolVersion() >= CLOCK_REPORT_PROTOCOL_VERSION
-                && wallClockTimeNs >= 0
-                && wallClockTimeNs < FrameDecoders.FIELD_LIMIT) {
-            sendControlFrame(new PrimaryClockReportEncoder()
-                    .wrap(body, 0)
-                    .epoch(epoch)
-                    .primaryEpoch(primaryEpoch)
-                    .wallClockTimeNs(wallClockTimeNs));
-        }
     }
 
     public void sendVoteGrant(long epoch) {

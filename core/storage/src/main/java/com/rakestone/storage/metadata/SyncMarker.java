@@ -32,7 +32,9 @@ import org.slf4j.LoggerFactory;
  * bytes 48-95   two slots: promised epoch, synced epoch, synced index
  * bytes 96-103  revision of the member table
  * bytes 104-119 monotonic time and journal time of the last append; releases before 0.4.0 do not write them
- * bytes 120-127 wall-clock time of that batch; releases before 0.5.0 do not write it
+ * bytes 120-135 the batches' wall-clock time minus their journal time, and the journal time since which that holds
+ * bytes 136-151 the primary's journal time minus the local monotonic clock, and minus the local wall clock
+ * releases before 0.5.0 do not write the last two
  * </pre>
  */
 public final class SyncMarker implements AutoCloseable {
@@ -46,8 +48,15 @@ public final class SyncMarker implements AutoCloseable {
     private static final int REVISION_OFFSET = 96;
     private static final int APPEND_TIME_OFFSET = 104;
     private static final int APPENDED_JOURNAL_TIME_OFFSET = 112;
-    private static final int APPENDED_WALL_CLOCK_OFFSET = 120;
-    private static final int LENGTH = 128;
+    private static final int BATCH_OFFSET_OFFSET = 120;
+    private static final int BATCH_OFFSET_START_OFFSET = 128;
+    private static final int MONOTONIC_BASE_OFFSET = 136;
+    private static final int WALL_BASE_OFFSET = 144;
+    private static final int LENGTH = 152;
+
+    /** Exceeds the time between a primary's readings of its two clocks, unless its thread was preempted. */
+    private static final long MAX_OFFSET_JITTER_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
     private static final int LOCK_ATTEMPT_COUNT = 100;
     private static final long LOCK_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -196,7 +205,13 @@ public final class SyncMarker implements AutoCloseable {
     /** A process that is killed between the writes leaves too late a monotonic time, which is safe. */
     public void recordAppend(long journalTimeNs, long wallClockNs, long monotonicNs) {
         buffer.putLong(APPEND_TIME_OFFSET, monotonicNs);
-        buffer.putLongRelease(APPENDED_WALL_CLOCK_OFFSET, wallClockNs);
+        long startTimeNs = buffer.getLong(BATCH_OFFSET_START_OFFSET);
+        if (startTimeNs == 0
+                || startTimeNs > journalTimeNs
+                || Math.abs(wallClockNs - journalTimeNs - buffer.getLong(BATCH_OFFSET_OFFSET)) > MAX_OFFSET_JITTER_NS) {
+            buffer.putLongRelease(BATCH_OFFSET_START_OFFSET, journalTimeNs);
+            buffer.putLongRelease(BATCH_OFFSET_OFFSET, wallClockNs - journalTimeNs);
+        }
         buffer.putLongRelease(APPENDED_JOURNAL_TIME_OFFSET, journalTimeNs);
     }
 
@@ -208,9 +223,33 @@ public final class SyncMarker implements AutoCloseable {
                 : OptionalLong.empty();
     }
 
-    /** Returns the wall-clock time of the batch that {@link #findAppendTimeNs} has found, or 0 if it is not recorded. */
-    public long getAppendedWallClockNs() {
-        return buffer.getLong(APPENDED_WALL_CLOCK_OFFSET);
+    /** Returns the wall-clock time minus the journal time of the batch with {@code journalTimeNs}, if that is recorded. */
+    public OptionalLong findWallClockOffsetNs(long journalTimeNs) {
+        // A crash or a truncation can remove later batches, which may have had another offset.
+        long startTimeNs = buffer.getLong(BATCH_OFFSET_START_OFFSET);
+        return startTimeNs != 0
+                        && startTimeNs <= journalTimeNs
+                        && findAppendTimeNs(journalTimeNs).isPresent()
+                ? OptionalLong.of(buffer.getLong(BATCH_OFFSET_OFFSET))
+                : OptionalLong.empty();
+    }
+
+    /** Records the primary's journal time minus each of this host's clocks. The first has its sign bit inverted, so that 0 is no record. */
+    public void recordClockBases(long monotonicBaseNs, long wallBaseNs) {
+        buffer.putLong(WALL_BASE_OFFSET, wallBaseNs);
+        buffer.putLongRelease(MONOTONIC_BASE_OFFSET, monotonicBaseNs ^ Long.MIN_VALUE);
+    }
+
+    public boolean hasClockBases() {
+        return buffer.getLong(MONOTONIC_BASE_OFFSET) != 0;
+    }
+
+    public long getMonotonicBaseNs() {
+        return buffer.getLong(MONOTONIC_BASE_OFFSET) ^ Long.MIN_VALUE;
+    }
+
+    public long getWallBaseNs() {
+        return buffer.getLong(WALL_BASE_OFFSET);
     }
 
     /** Makes the sync marker invalid until the next update. */

@@ -217,7 +217,6 @@ class StaleRequestScenarioTest extends ClusterScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "a voter sends no clock report after a forward step", withExceptions = AssertionError.class)
     void clockOffsetOfARestartedSuccessorEndsNoRequestAfterTheVotersForwardStep() {
         startCluster();
         group.listPeers(primary).get(0).setWallClockOffset(Duration.ofSeconds(60));
@@ -248,6 +247,30 @@ class StaleRequestScenarioTest extends ClusterScenario {
         cluster.setPartitioned(primary, List.of(voter), false);
 
         settleAfterOutage(startTimeNs);
+        assertThat(listEventTypes(order)).contains(expectedType);
+    }
+
+    /** The first successor leads for less than a window of samples. */
+    @ParameterizedTest
+    @CsvSource({"60, 100, FILLED", "-60, 100, FILLED", "60, 3500, CANCELED", "-60, 3500, CANCELED"})
+    void clockOffsetOfABriefPrimaryDoesNotChangeADeadline(int offsetSeconds, int outageMs, EventType expectedType) {
+        startCluster();
+        standbyA.setWallClockOffset(Duration.ofSeconds(offsetSeconds));
+        cluster.runFor(Duration.ofMillis(2500));
+        long startTimeNs = cluster.getTimeNs();
+        venue.kill();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.ACKED);
+
+        cluster.getOperator()
+                .getClient()
+                .transferPrimary(group.id(), group.replicas().indexOf(standbyA), Duration.ofSeconds(1));
+        cluster.runFor(Duration.ofMillis(100));
+        standbyA.kill();
+        cluster.runFor(Duration.ofMillis(outageMs));
+        venue.start();
+        settleAfterOutage(startTimeNs);
+
         assertThat(listEventTypes(order)).contains(expectedType);
     }
 
@@ -333,15 +356,17 @@ class StaleRequestScenarioTest extends ClusterScenario {
     }
 
     @Test
+    void clockThatIsBehindTheJournalAfterARebootDoesNotExtendADeadline() {
+        assertNoOrderIsSentAfterOutage(GatewayNode::losePower, Duration.ofDays(-1));
+    }
+
+    @Test
     @ExpectedToFail(value = "no monotonic clock spans a reboot", withExceptions = AssertionError.class)
     void clockOffsetWithinARebootDoesNotChangeADeadline() {
         assertNoOrderIsSentAfterOutage(GatewayNode::losePower, Duration.ofSeconds(-9));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no replica knows the previous primary's clock after a restart of the group",
-            withExceptions = AssertionError.class)
     void clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest() {
         startUncheckedCluster();
         venue.kill();
