@@ -122,12 +122,19 @@ public final class SequencedSessions {
         standbys.updateStandbys(sessionId);
         if (sessions.isSet(sessionId, SessionTable.POOL_ID)) {
             updatePoolMember(sessionId);
-            if (state.pools.isStandby(sessionId) || standbys.isBlocked(sessionId)) {
+            // A move scans the queue, and a refused logon has several entries in each 50 ms.
+            if (state.pools.isStandby(sessionId) || (isTimer(entry.type()) && standbys.isBlocked(sessionId))) {
                 moveWaitingOrders(sessionId);
             }
         }
         scheduler.releaseRequests(sessionId);
         sendWaitingRequests(sessionId);
+    }
+
+    private static boolean isTimer(SessionControlType type) {
+        return type == SessionControlType.TIMER
+                || type == SessionControlType.SILENT_TIMER
+                || type == SessionControlType.CLOSED_TIMER;
     }
 
     private void addMassCancelScope(int sessionId, int scope) {

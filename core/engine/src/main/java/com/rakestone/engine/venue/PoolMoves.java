@@ -34,18 +34,24 @@ public final class PoolMoves {
             }
             state.backlog.numberSelectedRequests(sourceId, (kind, order, argument) -> true);
         }
+        boolean hasMovedOrder = false;
         for (long number = state.requests.findNextNumber(sourceId, lastSentNumber);
                 number != VenueQueue.NO_REQUEST;
                 number = state.requests.findNextNumber(sourceId, number)) {
             int request = state.requests.findRow(sourceId, number);
             int order = state.requests.getInt(request, RequestTable.ORDER);
+            boolean isNewOrder = state.requests.getInt(request, RequestTable.KIND) == RequestTable.NEW;
+            if (!isNewOrder && !hasMovedOrder) {
+                // A long outage leaves only cancels and replaces, and reading their orders would miss the cache.
+                continue;
+            }
             // A cancel in the backlog would stay behind, and its order ends unsent here.
-            boolean mayMove = state.requests.getInt(request, RequestTable.KIND) == RequestTable.NEW
-                    && (state.orders.isCancelable(order) || !state.backlog.hasRequests(sourceId));
+            boolean mayMove = isNewOrder && (state.orders.isCancelable(order) || !state.backlog.hasRequests(sourceId));
             int targetId =
                     mayMove ? state.pools.findOpenSession(poolId) : state.orders.getInt(order, OrderTable.SESSION_ID);
             if (targetId != 0 && targetId != sourceId) {
                 lifecycle.moveRequest(request, sourceId, targetId);
+                hasMovedOrder = true;
             }
         }
     }
