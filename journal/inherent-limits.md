@@ -50,7 +50,7 @@ also among the [known issues](../docs/known-issues.md). Not every limit is inher
 | After a late or unanswered Logon, an order that the FIX venue never had is canceled | Every message equals that of a venue that has executed the order and crashed, where a resend would execute it twice. `HiddenVenueCrashTest` has this one history with both assertions. That holds while an order has one sequence number: a gap fill, a query and a new number would serve both, and need other fencing. See [the resend](bugs/fix-resend-after-hidden-crash.md). | Exactly once. Promise 2, at most once, holds |
 | The idle spare of a distant FIX venue fetches its busts late | A choice: only a logon fetches them, and a frozen host keeps a logon. A logon in each second blocked the spare 11.7% of the time. See [the attempt](bugs/spare-fetches-busts-late.md). | 3, through the wrong position |
 | With TLS 1.3, a venue on MINA 2.1.4 can leave a Logon unread | The fault is the venue's. The gateway reconnects after 3 s of silence, and cannot tell that from a slow venue sooner. | No; the venue is down |
-| A `--command-id` is reused after 528,384 further commands | Arbitrary IDs cannot be remembered for ever in bounded memory. See [the late retry](bugs/late-command-retry.md). | That a command applies once, beyond the documented bound |
+| After 528,384 further commands, a retried `kill` or `halt` is applied again | A choice: every other [late retry](bugs/late-command-retry.md) is refused, but these must not wait for that check. They only stop trading. | That a command applies once |
 | A FIX execution without Account, of an order before the previous trading day, is not booked if its strategy had several accounts there | The venue has withheld the account, and the group's record of the order has expired. Any choice could be the wrong account, so it is a break. A search of the archives is possible, and is not built; no bounded store covers every age. | 3, until the operator's adjustment |
 | A removed FIX session gets no busts once every disk that had its saved settings is replaced | The operator has deleted the settings from the file, and they have credentials, which the journal, its backups and its archives must not have. Without them no logon is possible. Copying the file to a rebuilt replica is possible, and is not built. | 3, with an alarm |
 | After `promote`, the former site can trade at a FIX or OUCH venue | A site that is cut off cannot learn of the promotion, and looks to itself like one whose learner has failed. Neither protocol has an epoch, so only the venue can exclude it, by the credentials. A lease from the other site would stop trading at each loss of that site. | 2 and 3, outside the fault model |

@@ -30,7 +30,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
 | A FIX venue that still reads a stalled connection after the session's next logon can receive more than the throttle in that second. | `ThrottleScenarioTest.burstFromAStalledConnectionIsWithinTheSuccessorsThrottle` |
 | A new primary that has heard no other since its host's reboot trusts its wall clock, whose error can end a send deadline early or extend it. | `StaleRequestScenarioTest.clockOffsetWithinARebootDoesNotChangeADeadline` |
-| A `--command-id` retry after 528,384 further commands is applied again, so a late `resume` can end a later kill. | `FormerCommandTableTest.commandIdIsRetainedBeyondTheCapacity` |
 
 ## Wrong or missing answers
 

@@ -18,6 +18,7 @@ import com.rakestone.transport.tls.TlsClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class AdminClient implements AutoCloseable {
     private final Principal principal;
     private final boolean usesTls;
     private final Supplier<Optional<ClusterSecret>> secretSource;
+    private long retriedCommandId;
     private final Map<Integer, List<AdminLink>> linksByGroupId = new LinkedHashMap<>();
 
     /** Creates a client that owns the poller of {@code context}. It connects when a request is made. */
@@ -170,6 +172,62 @@ public final class AdminClient implements AutoCloseable {
      * further page of an answer is a request with its own timeout.
      */
     public List<GroupResult> sendToPrimaries(Map<Integer, AdminRequest> requestsByGroupId, Duration timeout) {
+        Map<Integer, AdminRequest> acceptedRequests = new TreeMap<>(requestsByGroupId);
+        List<GroupResult> failures = checkRetries(requestsByGroupId, timeout);
+        failures.forEach(failure -> acceptedRequests.remove(failure.groupId()));
+        return Stream.concat(failures.stream(), callPrimaries(acceptedRequests, timeout).stream())
+                .sorted(Comparator.comparingInt(GroupResult::groupId))
+                .toList();
+    }
+
+    /** Makes a group that has forgotten some command IDs refuse {@code commandId}, unless it still has that one. */
+    public void markAsRetry(long commandId) {
+        retriedCommandId = commandId;
+    }
+
+    /** Returns a result for each group that must not get its request. A release without the query refuses that. */
+    private List<GroupResult> checkRetries(Map<Integer, AdminRequest> requestsByGroupId, Duration timeout) {
+        Map<Integer, AdminRequest> queries = new TreeMap<>();
+        requestsByGroupId.forEach((groupId, request) -> {
+            if (isCheckedRetry(request)) {
+                queries.put(
+                        groupId,
+                        new AdminRequest.Execute(createOrigin(), new Command.QueryBookedTransfer(retriedCommandId)));
+            }
+        });
+        List<GroupResult> failures = new ArrayList<>();
+        for (GroupResult result : callPrimaries(queries, timeout)) {
+            if (result.outcome() == Outcome.UNKNOWN) {
+                failures.add(result);
+            } else if (result.data() instanceof ResultData.BookedTransfer id
+                    && !id.isBooked()
+                    && id.hasForgottenIds()) {
+                failures.add(
+                        GroupResult.ofMessage(
+                                result.groupId(),
+                                Outcome.REFUSED,
+                                "commandId " + retriedCommandId
+                                        + " is not among the group's latest changes, and it has forgotten"
+                                        + " older ones; nothing was changed. If the change is still needed, omit --command-id"));
+            }
+        }
+        return failures;
+    }
+
+    /** A halt or a kill must not wait for another group's answer, and is safe to repeat. */
+    private boolean isCheckedRetry(AdminRequest request) {
+        return request instanceof AdminRequest.ChangeVoters change
+                ? change.origin().commandId() == retriedCommandId
+                : request instanceof AdminRequest.Execute execute
+                        && execute.origin().commandId() == retriedCommandId
+                        && execute.getRequiredRole() != AdminRole.VIEW
+                        && !(execute.command() instanceof Command.Halt || execute.command() instanceof Command.Kill);
+    }
+
+    private List<GroupResult> callPrimaries(Map<Integer, AdminRequest> requestsByGroupId, Duration timeout) {
+        if (requestsByGroupId.isEmpty()) {
+            return List.of();
+        }
         Map<Integer, PrimaryCall> calls = new TreeMap<>();
         requestsByGroupId.forEach((groupId, request) -> calls.put(
                 groupId,

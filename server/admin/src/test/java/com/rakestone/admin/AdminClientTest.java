@@ -33,6 +33,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminClientTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -47,6 +49,30 @@ class AdminClientTest {
     private final List<FakeReplica> replicas =
             IntStream.range(0, 3).mapToObj(this::startReplica).toList();
     private final AdminClient client = openClient(secret);
+
+    @ParameterizedTest
+    @CsvSource({
+        "5, false, true, false, REFUSED",
+        "5, true, true, false, DONE",
+        "5, false, false, false, DONE",
+        "5, false, true, true, DONE",
+        "6, false, true, false, DONE"
+    })
+    void retryIsNotSentToAGroupThatMayHaveForgottenIt(
+            long commandId, boolean isKnown, boolean hasForgottenIds, boolean isKill, Outcome expectedOutcome) {
+        FakeReplica primary = replicas.get(0);
+        primary.role = ReplicaStatus.Role.PRIMARY;
+        primary.answerFactory = query -> new ResultData.BookedTransfer(isKnown, hasForgottenIds);
+        AdminRequest.Execute request = new AdminRequest.Execute(
+                new CommandOrigin(commandId, "", ""),
+                isKill ? new Command.Kill(HaltTarget.FIRM) : new Command.Resume(HaltTarget.FIRM));
+        client.markAsRetry(5);
+
+        GroupResult result = client.sendToPrimaries(Map.of(1, request), TIMEOUT).get(0);
+
+        assertThat(result.outcome()).isEqualTo(expectedOutcome);
+        assertThat(primary.receivedCommands.contains(request)).isEqualTo(expectedOutcome == Outcome.DONE);
+    }
 
     @Test
     void multiFrameCommandReachesOnlyPrimary() {

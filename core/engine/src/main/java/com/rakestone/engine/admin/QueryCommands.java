@@ -40,8 +40,10 @@ final class QueryCommands {
             case QUERY_ACCOUNT_COPY -> new ReleasedAccounts(state).describeCopy(entry.targetName());
             case QUERY_TRANSFERS -> queries.getTransfers(entry.targetId());
             case QUERY_BOOKED_TRANSFER ->
-                new ResultData.BookedTransfer(new TransferView(state)
-                        .isTransferBooked(AccountMoveCommands.parseTransferId(entry.targetName())));
+                new ResultData.BookedTransfer(
+                        new TransferView(state)
+                                .isTransferBooked(AccountMoveCommands.parseTransferId(entry.targetName())),
+                        state.formerCommands.hasForgottenIds());
             case QUERY_GROUP_STATE -> queries.getGroupState();
             case QUERY_BOOKED_POSITIONS -> answerPage(entry, true, queries::getBookedPositions);
             case QUERY_LATER_EXECUTIONS -> cutoffs.listLaterExecutions(entry.targetName());

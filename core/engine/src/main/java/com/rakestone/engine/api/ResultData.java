@@ -159,7 +159,7 @@ public sealed interface ResultData {
 
     record Transfers(List<MovedExecution> executions) implements ResultData {}
 
-    record BookedTransfer(boolean isBooked) implements ResultData {}
+    record BookedTransfer(boolean isBooked, boolean hasForgottenIds) implements ResultData {}
 
     /** Omits the positions whose two quantities are 0. */
     record BookedPositions(List<BookedPosition> rows) implements ResultData {}

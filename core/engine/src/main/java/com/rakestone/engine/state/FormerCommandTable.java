@@ -19,6 +19,11 @@ public final class FormerCommandTable extends RingTable {
         set(appendRow(), COMMAND_ID, commandId);
     }
 
+    /** Returns whether an ID that the table lacks may have been applied. */
+    public boolean hasForgottenIds() {
+        return findReplacedRow().isPresent();
+    }
+
     /** It scans the table, because an index would need four times its memory. */
     public boolean containsId(long commandId) {
         for (int row = 1; row < getRowLimit(); row++) {

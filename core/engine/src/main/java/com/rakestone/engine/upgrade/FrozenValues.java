@@ -20,6 +20,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class FrozenValues {
     /** The value of each component that a frozen record lacks, by a key such as {@code OrderRow.priceScale}. */
     static final Map<String, Object> ADDED_COMPONENTS = Map.of(
+            "BookedTransfer.hasForgottenIds",
+            false,
             "ReferenceSnapshot.catalog",
             SymbolCatalog.EMPTY,
             "ReferenceSnapshot.isRestoredDay",

@@ -5,16 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Capacities;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FormerCommandTableTest {
     @Test
-    @ExpectedToFail(value = "the table evicts its oldest command ID at CAPACITY", withExceptions = AssertionError.class)
-    void commandIdIsRetainedBeyondTheCapacity() {
+    void tableThatHasEvictedAnIdSaysSo() {
         FormerCommandTable table = new State(Capacities.MINIMAL).formerCommands;
 
-        LongStream.rangeClosed(1, FormerCommandTable.CAPACITY + 1).forEach(table::addId);
+        LongStream.range(1, FormerCommandTable.CAPACITY).forEach(table::addId);
+        assertThat(table.hasForgottenIds()).isFalse();
+        table.addId(-1);
+        table.addId(-2);
 
-        assertThat(table.containsId(1)).as("containsId(1)").isTrue();
+        assertThat(table.containsId(1)).isFalse();
+        assertThat(table.hasForgottenIds()).isTrue();
     }
 }

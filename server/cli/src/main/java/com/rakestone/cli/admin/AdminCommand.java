@@ -9,6 +9,7 @@ import com.rakestone.config.KeyDirectory;
 import com.rakestone.transport.Credential;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,9 +41,14 @@ public abstract class AdminCommand extends ReportingCommand {
     /** Adds the results to {@code report} and returns the exit code. */
     protected abstract int runRequests(AdminSession session, Report report);
 
+    Optional<Long> findRetriedCommandId() {
+        return Optional.empty();
+    }
+
     @Override
     protected final int buildReport(Report report) {
         try (AdminClient client = openClient()) {
+            findRetriedCommandId().ifPresent(client::markAsRetry);
             return runRequests(new AdminSession(configuration.get(), client, timeout), report);
         }
     }

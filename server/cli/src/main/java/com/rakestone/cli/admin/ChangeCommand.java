@@ -7,6 +7,7 @@ import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import java.security.SecureRandom;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -27,6 +28,11 @@ public abstract class ChangeCommand extends AdminCommand {
 
     protected ChangeCommand(AdminRole requiredRole) {
         super(requiredRole);
+    }
+
+    @Override
+    final Optional<Long> findRetriedCommandId() {
+        return Optional.ofNullable(commandId);
     }
 
     /** Returns the origin of the change, and adds its command ID to {@code report}. */
