@@ -43,8 +43,9 @@ public final class ConfigurationEditor {
             editor.groups.removeIf(group -> group.id() == groupId);
             editor.sessions.removeIf(session -> session.group() == groupId);
         } else {
-            editor.sessions.replaceAll(
-                    old -> old.group() == groupId ? old.withAccounts(List.of("UNUSED" + routes.getPoolId(old))) : old);
+            editor.sessions.replaceAll(old -> old.group() == groupId && !old.isDropCopy()
+                    ? old.withAccounts(List.of("UNUSED" + routes.getPoolId(old)))
+                    : old);
         }
         editor.strategies.replaceAll(old -> new StrategyConfiguration(
                 old.id(),
