@@ -83,6 +83,7 @@ Those are single runs on JDK 17 at a load average of 43, so they show no gain be
 | Seed 37 of `shared` | A bust of a lost day's imported fill was a break after the next roll. The replay had given its number to the backup's day, and the second lookup tried only the current one. | Both stored days are searched. |
 | A promotion with real processes | A sell traded with a lost buy of its own strategy, and only the buy was busted. The search by match number found one fill, and reversed the sell. | See [below](#a-bust-with-an-unknown-clordid). |
 | A real venue's statement | `reconcile --executions` refused it, because a ClOrdID has no date. | `--day` supplies the date. A row may still match an earlier day's order that was busted on that day. |
+| Seed 1065 of `shared` | The retry of a lost day's unfilled order reached the venue again. The replay had fenced its ID for the backup's day, and the repeated opening cleared the fence. | With an OUCH session, a repeated opening keeps the fence. It can then cover IDs that only an earlier day has used. |
 
 The first two seeds pass on that commit with their fix, and each fault has a directed test that fails without it.
 

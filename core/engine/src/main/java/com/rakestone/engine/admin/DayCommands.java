@@ -114,10 +114,19 @@ final class DayCommands {
             state.dates.recordCorrection(tradingDay);
         }
         recordEndOfDay(isCorrection);
+        // An ID that such a replay has already fenced may be of this day.
+        boolean keepsLostIds = isRestoring()
+                && state.sessions
+                        .streamIds()
+                        .anyMatch(id -> state.layers.getSessionLayer(id).hasUndatedReports());
         for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
             logons.logOutStrategy(
                     strategyId, LogoutReason.WRONG_TRADING_DAY, "trading day " + tradingDay + " has opened");
+            long highestLostId = state.strategies.get(strategyId, StrategyTable.HIGHEST_LOST_ID);
             state.strategies.resetDailyState(strategyId);
+            if (keepsLostIds) {
+                state.strategies.fenceLostId(strategyId, highestLostId);
+            }
             state.strategies.setFlag(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, true);
         }
         continueDate(tradingDay);

@@ -143,6 +143,11 @@ public final class OuchLayer implements SessionLayer {
     }
 
     @Override
+    public boolean hasUndatedReports() {
+        return true;
+    }
+
+    @Override
     public boolean hasDiscardedReports(int sessionId) {
         return sessions.isSet(sessionId, OuchSessionTable.HAS_DISCARDED_REPORTS);
     }

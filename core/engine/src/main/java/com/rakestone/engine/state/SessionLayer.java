@@ -94,6 +94,11 @@ public interface SessionLayer {
     /** Precedes the start of a trading day, when no request is unanswered. */
     default void clearTradingDay() {}
 
+    /** Returns whether a report lacks its order's trading day, so that a restore replays every lost day at once. */
+    default boolean hasUndatedReports() {
+        return false;
+    }
+
     // Late fills, busts and corrections.
 
     /** Records that an import has booked a fill of a deleted order. */

@@ -3,6 +3,7 @@ package com.rakestone.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rakestone.checker.history.TraceRow;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.gateway.Backup;
@@ -79,5 +80,32 @@ class OuchRestoreScenarioTest extends GroupChangeScenario {
         assertThat(venue.listRows(LedgerRowType.CANCELED)).hasSize(1);
         assertThat(group.findPrimary().orElseThrow().getEngine().getSummary().alarms())
                 .noneMatch(alarm -> alarm.kind() == Alarm.Kind.VENUE_BREAK);
+    }
+
+    @Test
+    void retryOfALostDaysUnfilledOrderDoesNotReachTheVenue() {
+        options.builder.ouchVenues("ALPHA"::equals, List.of());
+        startUncheckedCluster();
+        otherStrategy.kill();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        closeDay();
+        openNextDay();
+        strategy.startTradingDay(NEXT_DAY);
+        TraceRow order = sendOrder();
+        awaitEvent(order, EventType.ACCEPTED);
+        strategy.kill();
+        group.replicas().forEach(GatewayNode::losePower);
+        GroupRestores.restoreGroups(cluster, List.of(group), Map.of(1, backup));
+        GroupRestores.awaitReplay(cluster, group);
+        GroupRestores.openLostDay(cluster, NEXT_DAY);
+        RestoredVenues venues = new RestoredVenues(cluster, group);
+        venues.cancelOrders();
+        venues.importStatements(true);
+        cluster.getOperator().confirmRestore(group.id(), true);
+
+        strategy.startTradingDay(NEXT_DAY);
+        strategy.sendRequest(order);
+
+        assertThat(awaitOutcome(order).type).isEqualTo(EventType.ID_CONFLICT);
     }
 }
