@@ -124,14 +124,14 @@ the request, so it isolates the port from the disk, whose `write_queue` and `syn
 | The same, six threads | 99 | 235 | 991 | 1,259 | 6,687 | 5,880 |
 | QuickFIX/J, four threads | 390, 309 | 867, 681 | 1,186, 960 | 2,129, 1,635 | 350,412, 187,494 | 2,860, 820 |
 
-Every run passed every check. The first QuickFIX/J run achieved only 47,865 requests/s, and the second 49,853; the slowest 1% of the second is in its first second.
+Every run passed every check. The first QuickFIX/J run achieved only 47,865 requests/s, and the second 49,853; the latter had a p50 of 6.8 ms in its first second.
 
-- **The port adds 60 µs to the ingress,** as a difference of medians, and 107 µs to the ack's egress. End to end, that difference is 125 µs to the venue and 226 µs to the ack, and the alternating pairs differ by
+- **The port adds 60 µs to the ingress,** as a difference of medians, and 108 µs to the ack's egress. End to end, that difference is 125 µs to the venue and 226 µs to the ack, and the alternating pairs differ by
   -41 to 544 µs. So the aim of 100 µs is met by the stage, is not shown end to end, and is missed for the ack. QuickFIX/J adds about 270 µs on the way in, and 610 µs on the way out.
 - **Threads gained the most.** A profile, from a run with much steal, has about 9 µs of computation for a request: 3 to decode it, 2 to apply its events, and 4 to encode its reports. The busiest thread
   works for 34 µs on each, so the rest is system calls: up to three writes and three reads. One thread was saturated, and each request waited for a pass over 12 sessions.
-- **The other replicas' observers doubled the primary's writes.** With an interval of 5 ms (`EventOptions`), its strategy stage needs one thread instead of two, and each standby's port threads fell from about 0.75 of a core
-  to under 0.15 each. The latencies of that step are not separable from the steal of its baseline.
+- **The other replicas' observers doubled the primary's writes.** With an interval of 5 ms (`EventOptions`), its strategy stage needs one thread instead of two, and each port thread of a standby fell from about 0.2 of a core
+  to under 0.15. The latencies of that step are not separable from the steal of its baseline.
 - **A wrong step:** the first batched observers counted 256 events as work, so their threads spun on every standby. A backlog now only prevents the next block.
 - **Six threads** were not shown to be better, with 26 of the host's 32 CPUs busy.
 

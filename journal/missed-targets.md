@@ -11,6 +11,11 @@ These runs of release 0.3.0 missed a target for speed or scale, and broke no pro
 - Four groups at 2,000,000 requests/s [broke the one-second limit](scale.md#every-run) in two of the last three runs, with waits of up to **2,766 ms**.
   At 1,300,000/s, one run of three had a wait of 1,199 ms without a fault.
 
+## FIX clients
+
+In 0.5.0 the port adds 60 µs before the primary reads a request, but the medians of noisy runs differ by 125 µs to the venue and 226 µs to the ack. The target is 100 µs.
+[inbound-fix.md](inbound-fix.md#speed) has the runs.
+
 ## TLS
 
 See [tls.md](tls.md#latency-and-failover).

@@ -52,6 +52,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After a FIX bust, a report that a later fill's report has overtaken can count as a contradiction. That is a venue break, and cancels the order. | `CrossedBustTest.fillThatABustAndAFillHaveOvertakenIsNoContradiction` |
 | After a FIX bust or correction, an acked replace is rejected unsent, with `VENUE_QUANTITY_UNKNOWN`, until the venue's reports or its answer to an OrderStatusRequest determine the order's CumQty. | `ReplaceAfterBustTest.ackedReplaceIsSentIfNoReportHasCumQty` |
 | On the day of an upgrade from 0.1.0, a conflict can pass for a retry. | `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
+| A FIX client's execution has a replace's native ID in OrderID, ExecID and ExecRefID if the gateway cannot link that replace at a FIX venue to its order: after a restore that has lost both, or in a bust of an order that it no longer knows. | `FixClientRestoreScenarioTest.fillOfALostOrdersLostReplaceKeepsItsExecId` |
 
 ## Outages and waits over one second
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A strategy's FIX session after its group was restored from a backup. */
 class FixClientRestoreScenarioTest extends FixClientScenario {
@@ -77,9 +78,7 @@ class FixClientRestoreScenarioTest extends FixClientScenario {
         Map<Integer, String> orderFill = peer.expect("8", "150=F");
         restoreGroup(backup);
         if (hasFixVenue) {
-            RestoredVenues venues = new RestoredVenues(cluster, group);
-            venues.cancelOrders();
-            venues.importStatements(true);
+            reconcileFixVenue();
         }
         confirmRestore();
 
@@ -102,6 +101,23 @@ class FixClientRestoreScenarioTest extends FixClientScenario {
         peer.expect("8", "150=I|14=10|151=0");
         venue.bustFill(venue.listRows(LedgerRowType.FILLED).get(1));
         peer.expect("8", "150=H|39=3|14=0|37=" + orderFill.get(37) + "|19=" + orderFill.get(17));
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing links a lost replace to a lost order", withExceptions = AssertionError.class)
+    void fillOfALostOrdersLostReplaceKeepsItsExecId() {
+        options.builder.fixVenues("ALPHA"::equals, List.of());
+        startSession();
+        Backup backup = cluster.getOperator().takeBackup(standbyA);
+        placeOrder("LOST", RESTING);
+        Map<Integer, String> fill = fillByReplace("LOST_REPLACE", "LOST");
+        restoreGroup(backup);
+        reconcileFixVenue();
+        confirmRestore();
+
+        logOn(standbyA, RESET);
+
+        peer.expect("8", "150=F|97=Y|527=" + fill.get(527) + "|17=" + fill.get(17));
     }
 
     @Test
@@ -131,6 +147,12 @@ class FixClientRestoreScenarioTest extends FixClientScenario {
         group.replicas().forEach(GatewayNode::start);
         cluster.runFor(Duration.ofSeconds(5));
         peer = new FixPeer(cluster, FIX_STRATEGY_ID);
+    }
+
+    private void reconcileFixVenue() {
+        RestoredVenues venues = new RestoredVenues(cluster, group);
+        venues.cancelOrders();
+        venues.importStatements(true);
     }
 
     private void confirmRestore() {
