@@ -37,6 +37,28 @@ A loop of independent additions on one vCPU, beside 31 other threads, shows what
 No single other vCPU slows the loop, so the host does not pair them in a fixed way, and the guest cannot leave the engine's sibling idle. On a host of its own, an operator can.
 A request has about 6,500 instructions, of which 17% are conditional branches, 12% spills, and 10% tests, most of them for null.
 
+### Why a cluster needs twice the microbenchmark's time
+
+`StateMachineBenchmark` can replay a cluster's journal, which separates the suspects. Times are for one FIX request.
+
+| Suspect | Experiment | Result |
+|---|---|---|
+| The synthetic traffic is too simple | A journal of `bench`, with 300,000 working orders | 6,100 instructions and 0.83 µs, without the copies for the venue threads; the synthetic one has 6,400. **Wrong.** |
+| The warm-up trains the compiler on other traffic | The same replay after a full warm-up in its JVM | 6,090 instructions and 0.80 µs. **Wrong.** |
+| A million working orders miss the cache | The synthetic journal, alone on 32 vCPUs, twice | 0.96 and 1.17 µs |
+| Busy neighbors | The same beside 12, and beside 28, threads that yield | 1.12 and 1.14 µs; **1.37 and 1.78 µs** |
+| They would do less harm without system calls | 22 neighbors changed their behavior every 160 ms of one replay | Asleep 1.08 µs; a poll and a yield 1.35; the same with 2 or 10 µs of `pause` 1.34 and 1.29; only `pause` 1.32; naps of 20 µs 1.51. **Wrong.** |
+
+So memory costs a factor of about 1.3, and the other processes' threads 1.3 to 1.5, however they wait. The feed of the venue threads and the snapshots probably make up the rest.
+
+### Other traffic
+
+| Journal | Instructions for a request | What differs |
+|---|---|---|
+| 7% replaces | 6,100 | No method has over 2% of them for itself. |
+| 80% replaces | 8,800 | Each replace adds an alias, links it into three lists, and changes the reservation twice. No scan appears. |
+| 600 strategies, 512 throttled sessions | Not counted | 1.6 µs against 0.83 on a busy host, with the same flat profile. Lookups of permissions, routes and accounts miss the cache, and a session with one request in flight adds and deletes a page for it. |
+
 ## Options
 
 | Option | Result | Decision |

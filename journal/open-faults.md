@@ -97,7 +97,7 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
   and the venues still fill resting orders when the wait for an idle cluster ends. The cause of the long restore is not analysed.
 - OUCH seed 296 waited 1.5 s on commit 672d8f79, when the primary's requests were blocked but the venues' heartbeats arrived. The seed passes on 47ad79fd, but no directed test shows that it is fixed.
 - The cancel of a FIX order that a bust reopens after 131,072 later ClOrdIDs lacks the tags that the bust does not echo. A venue that requires them leaves it working, with a break.
-- FIX seed 800059 of the `shared` layout failed with `SLOW_CANCEL` on commit c287dda0: a cancel in a flood with unordered IDs had no answer after 400 ms. `RequestBacklog.countMatches` is the suspect.
+- FIX seed 800059 of the `shared` layout failed with `SLOW_CANCEL` on commit c287dda0: a cancel in a flood with unordered IDs had no answer after 400 ms. So did 4100040 of `per-venue` on 46b7cd60. There the gateway never examined the cancel for overtaking, so `RequestBacklog.countMatches` is not the cause. It may have waited in the client.
 - The applied replace of a FIX order that ended before its resync's cancel is reported as rejected if a sequence reset has discarded its confirmation.
 - An opening burst of 180,000 orders or more still has 45 to 67% denied as too old on 7 CPUs, and none on 14.
 

@@ -124,6 +124,23 @@ used 3.5 cores, which meets the target of 4. But p99 did not improve and the med
 The pipelined rows are from another series. Latency matters more than cores, so the default stays. `threads = "split"` with `strategy_threads = 2`
 selects the smaller layout. Two strategy threads against four, both pipelined, showed no clear difference.
 
+## Merging the event stage and the venue threads at the peak
+
+Over FIX at 200,000 requests/s the primary used 7.7 cores, against a target of 6. The event stage worked for 13% of the time, and spun for the rest.
+One run of 15 s for each row, with 60 strategy processes; the first met 2,789 ms/s of steal, and the others under 70.
+
+| Layout | The primary's cores | p50 / p99 to the venue, ms | To the ack | `egress` p50, µs |
+|---|---|---|---|---|
+| Two venue threads, and one for events | 7.7 | 2.4 / 17 | 2.8 / 21 | 199 |
+| One venue thread | 6.8 | 1.14 / 4.1 | 1.32 / 5.3 | 210 |
+| Also the events on the first strategy thread | 5.8 | 1.14 / 2.7 | 1.44 / 3.5 | 192 |
+| **Instead the events on the engine's thread** | 6.0 | 0.99 / 2.6 | 1.25 / 3.4 | 149 |
+
+The last run also had a faster disk, by about 0.06 ms. In earlier quiet runs with two venue threads, `egress` took about 120 µs, so one thread costs 30 to 90 µs at the median.
+
+The engine's thread limits the highest rate, so the layout cannot be fixed. `ThreadScaler` treats the engine and event stages as two instances: they share a thread while they work for under 65% of the time together,
+and split at 85%. The venue threads now merge below a pass of 200 µs, and split above 1 ms. On a noisy host the stages stay apart: at 3,075 ms/s of steal they worked for 74%, and the primary used 7.0 cores.
+
 ## One channel for each stage
 
 `Pipeline` had 28 public fields, and every stage held all of them. Each stage now has a channel with the queues to it and the state that only it

@@ -11,7 +11,7 @@ import org.agrona.concurrent.NanoClock;
  * Decides how many threads run the instances of one stage, or the engine and event stages, so that no more of them spin
  * than the load needs. The count is a power of two, and instance {@code i} runs on thread {@code i % count}.
  *
- * <p>A stage makes one system call for whatever a socket has, so it is nearly always working, at any high rate. What
+ * <p>A stage with sockets makes one system call for whatever each has, so it is nearly always working, at any high rate. What
  * rises with the load is the <i>pass time</i>: the sum of the mean duty cycles of a thread's instances, which is how long
  * a request can wait for that thread. See journal/session-threads.md.
  */
