@@ -29,6 +29,25 @@ A new primary lacks the confirmation times.
 
 A test with a stall of 8 s still failed. The role had moved, and QuickFIX/J read the former primary's socket 2 s after the successor's logon. No sender can bound that, so the manual states it.
 
+## A failover at a low throttle
+
+At a throttle of 10 and 30 offered orders a second, no order reached the venue for 1.1 s after a crash, and for 1.5 s after a handover. The trace had three causes, and each got a change in the adapter.
+
+| Cause | Change |
+|---|---|
+| The six numbers that the predecessor had not written counted as a burst at the logon. That paused the resend for 0.7 s. | The venue's ResendRequest shows which of them have not arrived. A few that arrived above a gap are then missed, which needs a stall and a failover during a recovery. |
+| The whole resend counted from the answer to the TestRequest behind it. That paused the new orders for 0.6 s. | The first copy of a requested number counts from the confirmation of that number. |
+| Each skipped number and each TestRequest took a slot of 100 ms. | `GapFillMerger` joins adjacent gap fills, and the probes before a later TestRequest. |
+
+With only the first two, one of four simulated failovers still exceeded a second, and the recovery from a stall of 8 s took over 4 s. The first two were not measured apart.
+
+Merging every resend failed 3 of 150 seeds whose throttles were forced to between 64 and 100. Two were stalls: QuickFIX/J, if it requests a resend in ranges, can omit its next request unless a message has the range's last number.
+Keeping that number apart failed 21 seeds: the ranges then overlapped, and a venue ignores a whole gap fill whose first number it has consumed. So only a connection's first resend is merged, and only if it has no end.
+An old socket that delivers that first number late still costs the stall timeout of 5 s. A venue with ranges of 2 or 3 numbers still needs over 4 s at a throttle of 10.
+
+The third seed remains, and shows the limit: a request that has queued for 0.8 s also waits for the failover. No order of the messages avoids that on a saturated session.
+Fewer TestRequests from the engine were rejected, since it cannot know which ones are still unwritten.
+
 ## Sharing it
 
 A session had one queue. A kill of 500,000 orders delayed another strategy's cancels by 3.8 s and ended 1,834 of its orders unsent, on a session without a throttle.

@@ -19,6 +19,9 @@ Three changes close the cases that this left:
 A later test copied the file over that of a *running* replica, and 1,000 retries traded again. So each new page and filter block has a 16-bit tag of its cluster and group, in bits that were unused or redundant.
 A seeded checksum would have 32 bits, but every offline tool would then need the owner. One other cluster in 65,535 has the same tag, and pages of earlier releases have none (`EventStoreCorruptionTest`).
 
+Treating an index hit whose event has another ID as damage was rejected, because no such hit proves it. The previous day's entries for the same ID are searched too, and an entry names no strategy, so a day of 10^9 random IDs
+has about seven collisions of the 56-bit hash. Each would stop every replica in turn. A file from another history of the same cluster and group, such as a backup's, therefore still passes while the replica runs.
+
 **Cost.** A start reads one sector of each derived file, and the last event file, up to 256 MiB. After a `chown`, a copy of the directory or an installation that reused files, it reads all of them until the next snapshot.
 `snapshot verify`, `backup` and `restore` read the files twice. These durations were not measured.
 

@@ -60,6 +60,10 @@ public final class OutboundMessage {
         return sequenceNumber;
     }
 
+    public boolean isResent() {
+        return isResent;
+    }
+
     public boolean isPossibleDuplicate() {
         return isResent || type == Type.GAP_FILL;
     }

@@ -39,6 +39,18 @@ public final class ArrivalWindow {
     private long repeatedCount;
 
     private long repeatedEndNumber;
+
+    /** Those of {@link #repeatedCount} that are this connection's first copy of a number below its logon, up to {@link #lastResentNumber}. */
+    private long resentCount;
+
+    private long lastResentNumber;
+    private long logonNumber;
+
+    /** The latest new message that has skipped further numbers, and the last of those. They are no messages. */
+    private long skippingNumber;
+
+    private long lastSkippedNumber;
+
     /** The latest TestRequest that the venue can answer without a further message; 0 for none. */
     private long probeNumber;
 
@@ -60,6 +72,9 @@ public final class ArrivalWindow {
 
     /** The previous primary's unconfirmed messages; -1 before the first logon. */
     private long inheritedCount;
+
+    /** The number that precedes those messages. */
+    private long inheritedBaseNumber;
 
     private boolean isInheritedConfirmed;
     private long inheritedConfirmationTimeNs;
@@ -89,7 +104,7 @@ public final class ArrivalWindow {
      * receive in this second, if a successor must learn of that before it learns of their confirmation; otherwise 0.
      */
     public long pollBurstCount(long nowNs) {
-        long count = Math.min(maxCount, writtenNumber - confirmedNumber + repeatedCount - heartbeatCount);
+        long count = Math.min(maxCount, countNewMessages(writtenNumber) + repeatedCount - heartbeatCount);
         if (count * 100 <= maxCount * SPARE_PERCENT
                 || (count <= reportedCount && nowNs - reportTimeNs < REPORT_INTERVAL_NS)) {
             return 0;
@@ -126,6 +141,7 @@ public final class ArrivalWindow {
         heartbeatCount = 0;
         if (inheritedCount < 0) {
             inheritedCount = Math.max(0, Math.min(maxUnconfirmedCount, number - 1 - lastConfirmedNumber));
+            inheritedBaseNumber = lastConfirmedNumber;
             repeatedCount = 0;
         } else {
             repeatedCount = countUnconfirmedMessages();
@@ -133,35 +149,68 @@ public final class ArrivalWindow {
         repeatedEndNumber = number;
         confirmedNumber = number - 1;
         writtenNumber = number - 1;
+        logonNumber = number;
+        resentCount = 0;
+        lastResentNumber = lastConfirmedNumber;
+        lastSkippedNumber = 0;
     }
 
-    public void recordWrite(long number) {
+    /** The message takes the numbers from {@code number} to before {@code nextNumber}. */
+    public void recordWrite(long number, long nextNumber) {
         if (number > writtenNumber) {
-            writtenNumber = number;
-        } else {
-            repeatedCount++;
-            repeatedEndNumber = writtenNumber + 1;
+            writtenNumber = nextNumber - 1;
+            if (writtenNumber > number) {
+                skippingNumber = number;
+                lastSkippedNumber = writtenNumber;
+            }
+            return;
         }
+        repeatedCount++;
+        repeatedEndNumber = writtenNumber + 1;
+        if (number > lastResentNumber && number < logonNumber) {
+            resentCount++;
+            lastResentNumber = number;
+        }
+    }
+
+    /** The previous primary's messages from {@code beginNumber} have not arrived before the logon. Most were never written. */
+    public void recordResendRequest(long beginNumber) {
+        inheritedCount = Math.min(inheritedCount, Math.max(0, beginNumber - 1 - inheritedBaseNumber));
     }
 
     /** Records that the venue has received every number up to {@code number}. */
     public void recordConfirmation(long number, long nowNs) {
+        confirmResentMessages(number, nowNs);
         long lastNumber = Math.min(number, writtenNumber);
         if (lastNumber <= confirmedNumber) {
             return;
         }
-        long messageCount = lastNumber - confirmedNumber;
+        long messageCount = countNewMessages(lastNumber);
         heartbeatCount = lastNumber >= heartbeatNumber ? 0 : Math.max(0, heartbeatCount - messageCount);
         confirmedNumber = lastNumber;
         if (lastNumber >= repeatedEndNumber) {
             messageCount += repeatedCount;
             repeatedCount = 0;
         }
+        addConfirmedMessages(Math.min(messageCount, Math.max(1, maxUnconfirmedCount)), nowNs);
+        confirmInheritedMessages(nowNs);
+    }
+
+    /** The venue has requested these numbers, so it confirms one only after that copy's arrival. */
+    private void confirmResentMessages(long number, long nowNs) {
+        long messageCount = resentCount - Math.max(0, lastResentNumber - number);
+        lastResentNumber = Math.max(lastResentNumber, number);
+        if (messageCount > 0) {
+            resentCount -= messageCount;
+            repeatedCount -= messageCount;
+            addConfirmedMessages(messageCount, nowNs);
+        }
+    }
+
+    private void addConfirmedMessages(long messageCount, long nowNs) {
         expireBuckets(nowNs);
-        messageCount = Math.min(messageCount, Math.max(1, maxUnconfirmedCount));
         buckets[bucketIndex] += (int) messageCount;
         confirmedCount += messageCount;
-        confirmInheritedMessages(nowNs);
     }
 
     /**
@@ -169,10 +218,9 @@ public final class ArrivalWindow {
      * resends, which could otherwise exceed the limit of the unconfirmed ones unnoticed.
      */
     public void recordLogonReply(long nowNs) {
-        expireBuckets(nowNs);
-        buckets[bucketIndex] += (int) repeatedCount;
-        confirmedCount += repeatedCount;
+        addConfirmedMessages(repeatedCount, nowNs);
         repeatedCount = 0;
+        resentCount = 0;
         confirmInheritedMessages(nowNs);
     }
 
@@ -191,7 +239,13 @@ public final class ArrivalWindow {
     }
 
     private long countUnconfirmedMessages() {
-        return Math.min(maxUnconfirmedCount, writtenNumber - confirmedNumber + repeatedCount);
+        return Math.min(maxUnconfirmedCount, countNewMessages(writtenNumber) + repeatedCount);
+    }
+
+    /** Returns the unconfirmed first transmissions up to {@code lastNumber}. */
+    private long countNewMessages(long lastNumber) {
+        long skippedCount = Math.min(lastNumber, lastSkippedNumber) - Math.max(confirmedNumber, skippingNumber);
+        return lastNumber - confirmedNumber - Math.max(0, skippedCount);
     }
 
     /** The previous primary's last messages may arrive until the venue answers the logon. Its earlier ones were evenly spaced, but for its burst. */

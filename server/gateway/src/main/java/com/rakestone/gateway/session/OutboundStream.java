@@ -104,6 +104,16 @@ final class OutboundStream {
         return decodedMessage;
     }
 
+    /** Returns the message {@code distance} positions after the first, or null if it is absent or a {@link SlotRecord}. */
+    @Nullable
+    OutboundMessage peekStoredMessage(int distance) {
+        long position = positions.getPlain(HEAD) + distance;
+        return position >= positions.getAcquire(TAIL)
+                        || SlotRecord.hasRecord(words, getIndex(position) * SlotRecord.WORD_COUNT)
+                ? null
+                : messages[getIndex(position)];
+    }
+
     /** The producer is woken after each half of the ring. */
     void consumeMessage() {
         long position = positions.getPlain(HEAD) + 1;

@@ -8,6 +8,7 @@ import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlEntryEncoder;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.transport.IntervalTimer;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class SequencedSession {
     private final IntervalTimer timer;
     private final Throttle throttle;
     private final @Nullable ArrivalWindow arrivals;
+    private final @Nullable GapFillMerger merger;
     private final ReadMonitor readMonitor;
     private final ResendRequests resendRequests;
     private final SessionControlEntryEncoder controlEntry = new SessionControlEntryEncoder();
@@ -52,6 +54,9 @@ public final class SequencedSession {
         throttle = new Throttle(settings.maxRequestsPerSecond(), nowNs);
         arrivals =
                 settings.maxRequestsPerSecond() > 0 ? new ArrivalWindow(settings.maxRequestsPerSecond(), nowNs) : null;
+        merger = arrivals != null && settings.maxRequestsPerSecond() <= GapFillMerger.MAX_THROTTLE
+                ? new GapFillMerger()
+                : null;
     }
 
     /** The adapter must close its socket too. {@code epoch} is 0 on a standby. */
@@ -148,6 +153,9 @@ public final class SequencedSession {
         if (arrivals != null) {
             arrivals.abandonProbe();
         }
+        if (merger != null) {
+            merger.startConnection();
+        }
         journal.appendFeatures(settings.features());
         appendControl(SessionControlType.CONNECT, logonNumber);
         if (!settings.resendsOrders()) {
@@ -209,7 +217,8 @@ public final class SequencedSession {
 
     /**
      * Returns the next message to write with the sending time {@code wallClockNs}, or null if there is none or the
-     * throttle delays it. A request that must not be sent any more has become a gap fill.
+     * throttle delays it. A request that must not be sent any more has become a gap fill. {@link #consumeMessage} must follow
+     * a result.
      */
     public @Nullable OutboundMessage peekMessage(long nowNs, long wallClockNs) {
         if (stream == null || stream.getPhase() == OutboundQueue.Phase.DOWN) {
@@ -225,8 +234,9 @@ public final class SequencedSession {
         if (message == null || (arrivals != null && (throttle.pollAllowance(nowNs) <= 0 || !arrivals.hasRoom(nowNs)))) {
             return null;
         }
-        if (isSentRequest(message) && isWithheld(message, wallClockNs)) {
-            message.convertToGapFill();
+        convertWithheldRequest(message, wallClockNs);
+        if (merger != null) {
+            message = Objects.requireNonNullElse(mergeGapFills(merger, stream, wallClockNs), message);
         }
         if (message.getType() == OutboundMessage.Type.RESEND_REQUEST) {
             message.setResendEndNumber(resendRequests.selectEndNumber(message.getArgument(), reorderBuffer));
@@ -237,7 +247,8 @@ public final class SequencedSession {
 
     /** Records that the result of {@link #peekMessage} is in the connection's send buffer. */
     public void consumeMessage() {
-        OutboundMessage message = stream == null ? null : stream.peekMessage();
+        OutboundMessage gapFill = merger == null ? null : merger.findGapFill();
+        OutboundMessage message = gapFill != null || stream == null ? gapFill : stream.peekMessage();
         if (stream == null || message == null) {
             throw new IllegalStateException("session " + journal.getSessionId() + " has no message to consume");
         }
@@ -245,7 +256,7 @@ public final class SequencedSession {
             if (message.getType() == OutboundMessage.Type.LOGON) {
                 arrivals.startNumbering(message.getSequenceNumber(), stream.getConfirmedSlot());
             }
-            arrivals.recordWrite(message.getSequenceNumber());
+            arrivals.recordWrite(message.getSequenceNumber(), message.getNextSequenceNumber());
             if (message.getType() == OutboundMessage.Type.HEARTBEAT) {
                 arrivals.recordHeartbeat();
             } else if (message.getType() == OutboundMessage.Type.TEST_REQUEST
@@ -254,6 +265,34 @@ public final class SequencedSession {
             }
             throttle.recordRequests(1);
         }
+        if (merger != null && gapFill != null) {
+            merger.clear();
+        } else {
+            removeMessage(stream, message);
+        }
+    }
+
+    /** Takes the messages that one gap fill can replace out of {@code source}. Returns null if the first is none of them. */
+    private @Nullable OutboundMessage mergeGapFills(GapFillMerger target, OutboundStream source, long wallClockNs) {
+        for (OutboundMessage message = source.peekMessage(); message != null; message = source.peekMessage()) {
+            convertWithheldRequest(message, wallClockNs);
+            if (!target.canAddMessage(message, source)) {
+                break;
+            }
+            message.convertToGapFill();
+            target.addMessage(message);
+            removeMessage(source, message);
+        }
+        return target.findGapFill();
+    }
+
+    private void convertWithheldRequest(OutboundMessage message, long wallClockNs) {
+        if (isSentRequest(message) && isWithheld(message, wallClockNs)) {
+            message.convertToGapFill();
+        }
+    }
+
+    private void removeMessage(OutboundStream source, OutboundMessage message) {
         if (isSentRequest(message) || message.getType() == OutboundMessage.Type.TEST_REQUEST) {
             readMonitor.recordRequest();
         } else if (message.getType() == OutboundMessage.Type.LOGOUT) {
@@ -269,7 +308,7 @@ public final class SequencedSession {
                     RequestRecord.getClientOrderId(message.getWords(), message.getOffset()));
         }
         resendRequests.observeOutput(message);
-        stream.consumeMessage();
+        source.consumeMessage();
     }
 
     /** The adapter reads no message while this is false. A pause starts after the connection's first execution, so that a logon can complete. */
@@ -297,6 +336,11 @@ public final class SequencedSession {
                 hasLogonReply = true;
             } else if (message.type == InboundType.LOGOUT) {
                 logouts.recordVenueLogout();
+            } else if (message.type == InboundType.RESEND_REQUEST && arrivals != null) {
+                arrivals.recordResendRequest(message.argument);
+                if (merger != null) {
+                    merger.recordResendRequest(message.resendEndNumber);
+                }
             }
             hasReadExecution |= message.isExecution();
             resendRequests.observeInput(message);

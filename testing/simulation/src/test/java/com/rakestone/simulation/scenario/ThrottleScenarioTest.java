@@ -80,7 +80,7 @@ class ThrottleScenarioTest extends ClusterScenario {
 
     /** The stall outlasts the connection and moves the role. Nothing bounds what a venue still reads from an old connection. */
     @ParameterizedTest
-    @CsvSource({"10, 8", "400, 2"})
+    @CsvSource({"10, 4", "400, 2"})
     void venueThatDiscardsAStalledConnectionGetsNoBurst(int throttle, int recoverySeconds) {
         saturateSession(throttle);
         cluster.getLink(primary, venue).setBlocked(true);

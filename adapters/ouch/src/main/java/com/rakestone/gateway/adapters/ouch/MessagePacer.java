@@ -53,7 +53,8 @@ final class MessagePacer {
             return;
         }
         throttle.recordRequests(1);
-        arrivals.recordWrite(++writtenCount);
+        writtenCount++;
+        arrivals.recordWrite(writtenCount, writtenCount + 1);
         if (sampledUserRefNum == 0) {
             sampledUserRefNum = orderUserRefNum;
             sampledCount = writtenCount;
