@@ -107,3 +107,9 @@ that is 1,500 events a second, against 2,000 new ones.
 | `BulkCancelScenarioTest.replayFromTheDiskSendsAPageInEachDutyCycle` | 415 ms | 222 ms |
 
 A disk's latency still [limits a replay](bugs/failing-fix-seeds.md#one-page-per-read) to one read at a time.
+
+## A shorter round trip on the same link
+
+On separate machines, a primary with one voter down handed over for "a shorter round trip to a quorum", disconnected from its only peer, and was elected again. The longest wait was 3.7 s.
+A round trip is counted in a replica's own unechoed heartbeats, so a standby that lacks CPU time sends fewer and measures less. That reproduces the handover in `SlowPrimaryTest`; a link whose delay only grew did not.
+The network no longer counts as a cause while only one other voter is in service. The measurement itself is unchanged, so the same error is possible with three voters on slow links.

@@ -102,6 +102,19 @@ class SlowPrimaryTest extends GroupFixture {
         assertThat(getTakeoverCount()).isEqualTo(1);
     }
 
+    /** A throttled standby sends few heartbeats, and so measures a shorter round trip on the same link. */
+    @ParameterizedTest
+    @CsvSource({"40, 1, 50", "20, 2, 40"})
+    void slowLinkToTheOnlyStandbyCausesNoHandover(int delayMs, int runMs, int periodMs) {
+        delayRequests();
+        standbyB.kill();
+        delayLinks(primary, delayMs);
+
+        runThrottled(standbyA::equals, runMs, periodMs, 2000);
+
+        assertThat(getTakeoverCount()).isZero();
+    }
+
     @Test
     void primaryWithSlowDiskHandsOverOnlyWhileRequestsWait() {
         runWithSlowDisks(primary::equals, 1000);

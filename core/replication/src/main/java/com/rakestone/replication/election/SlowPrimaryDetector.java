@@ -46,6 +46,7 @@ final class SlowPrimaryDetector {
     private static final long CALIBRATION_LIFETIME_NS = TimeUnit.MINUTES.toNanos(10);
 
     private final TimeoutClock clock;
+    private final Peers peers;
     private final HostSpeed speed;
     private final Comparison[] comparisons;
     private final long maxExcessStallNs;
@@ -60,6 +61,7 @@ final class SlowPrimaryDetector {
 
     SlowPrimaryDetector(ReplicaOptions options, TimeoutClock clock, Peers peers, HostSpeed speed) {
         this.clock = clock;
+        this.peers = peers;
         this.speed = speed;
         // One pause that is too short for an election causes no handover either.
         maxExcessStallNs = Math.max(MIN_EXCESS_STALL_NS, options.failureTimeoutNs());
@@ -200,7 +202,8 @@ final class SlowPrimaryDetector {
             } else if (longerSync.isConfirmed) {
                 return Cause.DISK;
             }
-            return longerRoundTrip.isConfirmed ? Cause.NETWORK : null;
+            // The only other voter would commit over the same link, whatever round trip it measures.
+            return longerRoundTrip.isConfirmed && peers.countVoters(Peer::isActiveVoter) > 1 ? Cause.NETWORK : null;
         }
     }
 }
