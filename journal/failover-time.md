@@ -246,8 +246,83 @@ The run with 97 had a wait of 218 ms ten seconds later, during the restarted rep
 | 0.5 s | 11; 1,360 | 880; 1,000 | **1,004; 1,092** |
 
 The proxy withholds the old connection's close behind its requests, as TCP would, so no watchdog can free the logon before the fault ends. The venue then executes the 60,000 requests, and resends their reports to the
-new connection. From the end of the fault, the last session needed 380 to 630 ms. The engine's profile in that time is flat. Resent reports are not journaled in runs, which is the next thing to try.
+new connection. From the end of the fault, the last session needed 380 to 630 ms. The engine's profile in that time is flat.
 A fault of over about 0.9 s cannot meet the target at any speed.
+
+### The stall's phases
+
+**The target of one second in each of 20 is still missed.** The faults last 0.5 s, with their stall. Temporary log records gave each session's phases, and the new primary's progress in steps of 50 ms.
+
+| Phase, on a quiet host | ms from the fault's start | What bounds it |
+|---|---|---|
+| The successor serves | 365 to 370 | The stall and the failure timeout |
+| The old connections end | 500 | The fault |
+| The connections that succeed | 515 to 600 | Retries are 50 ms apart, because venues limit logons |
+| Logon replies | 530 to 650 | The venue reads the old connections first |
+| The first session is open | 555 to 640 | |
+| The last session is open | 820 to 950 | The engine is saturated, so each round trip waits about 100 ms behind 10,000 to 16,000 entries |
+| The longest wait | Usually 20 to 90 more | Probably a gap-filled order: see below |
+
+- **The engine's throughput is the limit.** It handles about 130,000 requests by the last opening: those in doubt, and the backlog of the sessions that are already open. Each costs about 2.6 µs, against 0.85 µs for the answers of
+  such a backlog in a scratch benchmark that has no venue feed and no admissions.
+- **Wrong guess: that the venue executes the 60,000 requests.** In most faults it gets a minority, and the successor resends the others. The proxy closes its socket with unread reports, so the reset probably discards them. A real
+  network can do that too, so the proxy was left alone.
+- An order that its strategy has canceled meanwhile is gap-filled, and ends only with the answer to that cancel, which is deep in the backlog. That fits the runs in which only 12 to 46 requests waited over a second. Those requests were not traced.
+
+| The saturated engine's work, with the first two changes below | Share |
+|---|---|
+| Runs of answers, with the slots that they release | 27% |
+| Other messages: fills, rejected cancels, and Heartbeats, which assign a backlog's slots | 23% |
+| Copying for the venue threads, mostly resends | 17% |
+| Admissions | 10% |
+| Timers, which scan the waiting requests | 8 to 12% |
+| Prefetching | 5% |
+
+The host's steal varied more than any change gained, so the evidence for each is its share of a profile, and not a wait.
+
+| Change | Evidence | Kept |
+|---|---|---|
+| A connection stores the [implied requests](implied-requests.md) in doubt | Each resent report had scanned them: 14% of the engine's samples, and 2% afterwards | Yes |
+| Resent reports are journaled in runs, and take the plain path within a gap | The general path's booking of reports fell from 27% of the samples to about 10%, with the previous change | Yes |
+| A pool's blocked member scans its queue only at its timer, only if a member is open, and reads no order for a cancel | 10% locally in a stall, and 38% while a venue held the logons for 6 s | Yes |
+| The timer's scan prefetches its orders | 3.3 to 5.5 ms instead of 9 to 12 for about 60,000 waiting requests, in the scratch benchmark | Yes |
+| A snapshot pauses for a backlog in a takeover's first second | Its scan had 5 to 8% | Yes |
+| The warm-up's FIX venues stall before each takeover | It resends 3.6 times as much. In a first takeover, 16% of the samples had been in interpreted or C1 code. Not profiled afterwards. | Yes |
+| The same prefetch before answers and slots | 690 to 1,020 ns an answer, against 790 to 870 | No |
+| A slow start: a window of 256 unconfirmed requests, and 16 more in each millisecond | 1,058 and 899 ms against 1,278, 910 and 866, under unequal steal and without the watchdog. A freeze cost 387 ms, as before. | No; the commit "Remove the slow start of FIX sessions" reverts it |
+
+Every stall with the watchdog, in order. The faults of one run are 16 to 20 s apart, so the previous target has at best just rejoined.
+
+| Build and JVM options | Steal, ms/s | Longest waits, ms | Refused orders |
+|---|---|---|---|
+| Before | 3,209; 82, with a profiler | **1,137**; 947 | 75,475, with later faults; 0 |
+| The first change and the slow start; `InlineSmallCode=1000`, a profiler | 332 | **1,066, 1,082** | 0 |
+| The first two changes; a profiler | 6,974 | Refusals | 68,240 |
+| All kept changes but the pool's timer | 1,130 | **1,192, 1,284**, 998, **1,070** | 2,728 |
+| The same; `InlineSmallCode=1000`, nine compiler threads | 537 | 841, 952, 978, 928 | 0 |
+| **All kept changes** | 610 | 845, **1,567**, 860, **1,428**, 944 | 44,775 |
+| The same; `InlineSmallCode=1000` | 154 | **1,077, 1,016**, 916, 905, **1,359** | 35,834 |
+
+In the fault of 1,567 ms, the successor was the previous target, which had not quite caught up. The 2,728 refusals came 13 s after a fault, when one venue's only session was down for about a second. Its cause is unknown.
+
+Not built:
+
+| Option | Assessment |
+|---|---|
+| Hold the backlog until every session is open, and move the cancels of gap-filled orders to its front | It would halve the requests before the longest wait ends, for about 780 ms by calculation. Either half alone gains nothing, and slots in the order of the requests are what the recovery rules rest on. |
+| Resend an order although it has been canceled | Its wait would end with the resend, but it could fill. |
+| Logons 20 ms apart | Up to 30 ms, at over twice the refused logons |
+| A successor that has finished its warm-up | The longer journal must still win the election. |
+
+With 20,000 working orders and two strategy processes, the faults of `FixPeakTest` cost:
+
+| Acceptor; build | Steal, ms/s | Partition | Cut from a venue | Partition | Stall |
+|---|---|---|---|---|---|
+| Lean; before | 107 | 378 | 521 | 395 | 876 |
+| Lean; after | 5,237 | 468 | 530 | 549 | **1,175** |
+| QuickFIX/J, as in the test; before | 217 | 793 | 572 | 707 | **1,983** |
+
+So the test remains an expected failure.
 
 ### The unplanned changes of epoch
 

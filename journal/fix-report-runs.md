@@ -11,7 +11,7 @@ Nearly every FIX report confirms the session's oldest unanswered request, exactl
 
 | Option | Bytes for a report | Result |
 |---|---|---|
-| One `InboundReportEntry` each | About 160 | Stays for executions, possible duplicates and reports with a reject code |
+| One `InboundReportEntry` each | About 160 | Stays for executions, reports with PossResend and reports with a reject code. Resent reports [have runs of their own](failover-time.md#the-stalls-phases). |
 | The adapter matches the report, and journals only its request's number | About 35, estimated | Not built. The adapter's view is older than the state machine's. If the request has ended by the time that the entry is applied, the record cannot be expanded, and the venue's words are lost. |
 | A stateless record with trimmed values (`AnswerRunFormat`) | About 50 | Chosen. It decodes to the same `InboundMessage`, so the format decides nothing, and the audit trail loses nothing. |
 

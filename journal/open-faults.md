@@ -58,7 +58,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| With FIX venues at 200,000 requests/s on one host, the engine has little spare capacity, so a backlog can deny orders and delay others by over one second. A freeze of the primary alone costs about 0.4 s, and 1.1 s if 60,000 requests were delayed on their way to the venues. [The main job](where-time-goes.md) has the runs; the test's own faults were last run on 0.4.0. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
+| With FIX venues at 200,000 requests/s on one host, the engine has little spare capacity, so a backlog can deny orders and delay others by over one second. A freeze of the primary alone costs about 0.4 s, and 0.85 to 1.6 s if 60,000 requests were delayed on their way to the venues; 2 s with QuickFIX/J acceptors. [The stall's phases](failover-time.md#the-stalls-phases) has the runs. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
 | With `sequence_reset = "logon"`, a deposed primary's Logon that a FIX venue reads after the successor has traded resets the numbers. The session's orders are canceled, and new ones get `VENUE_BREAK` until `session resync`. | `FixScenarioTest.orderIsAckedAfterADelayedReset` |
 | On a saturated throttled FIX session, a queued request waits for the failover and then for its turn, which can exceed one second in total. | `ThrottledFailoverScenarioTest.queuedOrderArrivesWithinOneSecond` |
 | If a FIX order ends before its replace is gap-filled, the replace is rejected only after one or two report timeouts, 2 to 4 s by default. | `LostReplaceTest.gapFilledReplaceOfAnEndedOrderIsRejectedWithinOneSecond` |

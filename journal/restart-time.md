@@ -218,3 +218,42 @@ outruns the new entries, so an earlier replay mostly waits longer for it.
 
 Even with compiled code from the first entry, a start of 3 s, a mean snapshot age of 1.1 million entries and 830,000 entries/s give 7.2 s by the formula at the top. So 5 s needs both a state that is not
 replayed, such as a peer's snapshot that is taken when the replica connects, and CPUs for the compiler, as on a host of its own. Neither was tried.
+
+## The compilers' options and the archive's training
+
+**No change was kept, and the target of 5 s is still missed.** Rejoins at 200,000 requests/s over FIX, with 60 strategy processes, on a 32-vCPU host. A stall's proxies take two more CPUs. Rejoins that outlasted the load are omitted.
+
+| JVM options | Fault | Steal, ms/s | Rejoin, s |
+|---|---|---|---|
+| The gateway's | Stall | 1,130 | 27.3, 23.4, 21.5 |
+| | Stall | 610 | 20.9, 20.5, 20.7, 23.6 |
+| `InlineSmallCode=1000` | Stall | 332; 154 | 18.8; 14.1, 17.1, 20.6, 21.0 |
+| | Crash | 80 | 11.5 |
+| Also nine compiler threads | Stall | 537 | 19.5, 19.7, 18.6 |
+
+| Phase | After the crash, s | After a stall, s |
+|---|---|---|
+| The JVM and its heap, the command line and the configuration | 1.2 | 1.9 to 2.4 |
+| The journal's last segment, and verifying the snapshot | 0.5 | 0.5 to 1.2 |
+| Loading the snapshot, and starting the threads | 0.9 | 1.2 to 1.7 |
+| A replay that is slower than the 250,000 entries that arrive in a second | 1.0 | 1 to 5.5 |
+| The rest, at 450,000 to 700,000 entries/s | 7 | 9 to 17 |
+
+The engine has its own CPU and never waits for it. The C1 thread needs 2.5 to 3.7 s, for about 9,000 methods, and after a stall waits for a CPU for 8 to 9 s. Until it has finished, much of the replay is interpreted.
+When the load ended during the start, the same replicas rejoined in 6.2 to 7.8 s.
+
+Locally, a replica loaded a snapshot and replayed 3 million entries on three CPUs of a shared machine. Nothing arrived meanwhile.
+
+| Variant | Caught up after, s | CPU time, s |
+|---|---|---|
+| Unchanged | 8.3, 8.1, 8.5, 7.7 | 19.6, 19.1, 19.6, 17.3 |
+| `InlineSmallCode=1000`; `=500` | 6.4, 8.7, 7.9; 8.3, 7.2 | 14.7, 19.6, 18.2; 18.7, 16.1 |
+| `FreqInlineSize=100`; `MaxInlineLevel=6` | 8.4, 8.7; 7.9, 8.1 | 18.6, 19.0; 18.5, 19.4 |
+| Fewer loop optimizations, and no escape analysis | 6.9, 8.0 | 16.1, 19.1 |
+| The default trap limits | 7.2 | 16.7 |
+| Nine compiler threads; `SkipTier2IfPossible`; `-AOTReplayTraining` | 8.7; 8.2; 8.5 | 20.3; 19.1; 20.8 |
+| Only C1 | 10.7 | 17.9 |
+| The training compiles none of 28 start-up packages | 9.2, 9.1 | 22.3, 22.3 |
+| The training compiles only the engine, the protocol and the event store | 9.3, 6.9 | 21.8, 17.1 |
+
+**Wrong guess:** that the archive's eager compilation of start-up code delays the engine's. A training without that code gained nothing. `InlineSmallCode=1000` may gain 10%, but its cost at the highest rate was not measured.
