@@ -94,6 +94,9 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 ## Faults without a test
 
+- OUCH seed 2014 of `shared` has `LOST_REPORT` on commit 28f78ca6. One Replaced message lowered the order from 26 to 16 and had the state Dead. `OrderReports.applyReplaced` checks no terms then,
+  so the strategy gets `CANCELED` for 26 without the reduction. No execution or reservation is wrong.
+- A restore or promotion requests each FIX session's resend from message 1. After 40 s at 200,000 requests/s, a venue that kept only 64 MiB did not answer, and the restore had not finished after 150 s. One `session resync` did not end that.
 - OUCH seed 1089 of `per-account` has `NO_PROGRESS` in a procedure run on commit 47ad79fd, and passes on aecb37b0. After a restore of 200 simulated seconds, every session is up and has no unanswered request,
   and the venues still fill resting orders when the wait for an idle cluster ends. The cause of the long restore is not analysed.
 - OUCH seed 296 waited 1.5 s on commit 672d8f79, when the primary's requests were blocked but the venues' heartbeats arrived. The seed passes on 47ad79fd, but no directed test shows that it is fixed.
