@@ -322,7 +322,10 @@ class HostRun:
                 return
             successor = next(replica for replica in self._plan.get_replicas(primary.group_id) if replica.site == site)
             options.append(f"--to={successor.replica_id}")
-        run_rakestone(self._cluster_directory, "transfer-primary", *options)
+        try:
+            run_rakestone(self._cluster_directory, "transfer-primary", *options)
+        except RunError as error:  # Ending this host's run would add a fault.
+            self._errors.append(str(error))
 
     def _apply_action(self, action: str, primary: Gateway) -> AbstractContextManager[None]:
         if action in faults.NETWORK_ACTIONS:

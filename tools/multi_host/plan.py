@@ -131,7 +131,9 @@ def build_command(cluster_directory: Path, arguments: Sequence[str], initial_lau
 def run_rakestone(cluster_directory: Path, *arguments: str, launcher: str | None = None) -> None:
     result = subprocess.run(build_command(cluster_directory, arguments, launcher), capture_output=True, text=True)
     if result.returncode != 0:
-        raise RunError(f"rakestone {arguments[0]} exited with {result.returncode}: {result.stderr.strip()}")
+        raise RunError(
+            f"rakestone {arguments[0]} exited with {result.returncode}: {(result.stderr or result.stdout).strip()}"
+        )
 
 
 def create_empty_directory(directory: Path) -> None:
