@@ -4,6 +4,12 @@ These runs of release 0.3.0 missed a target for speed or scale, and broke no pro
 
 ## Separate machines
 
+[separate-machines.md](separate-machines.md) has the runs of 0.5.0, at 200,000 requests/s:
+
+- With QuickFIX/J acceptors, two runs of three refused orders, and all had waits of over a second.
+- When a FIX venue holds a lost site's logons, the backlog delays acks by up to 3.4 s, and about 500,000 orders are refused.
+- `promote` traded after 161 s over OUCH; the target is 60. Over FIX it did not finish, because the test venue no longer had the day's first reports.
+
 [packet-loss.md](packet-loss.md#every-run) has the runs.
 
 - One wait of 655 ms had no injected fault and no takeover. A frozen primary had resumed 3 s earlier. It did not recur in 12 more freezes.

@@ -64,7 +64,7 @@ Means on the primary before the faults, from its metrics. "Others" is what remai
 | Others | Sent from the strategy and to the venue, or waiting at either | 3,500 | 13,000 | Not measured |
 | Working time, %: engine; strategy threads; venue threads | | 39; 48; 41 | 57; 53; 64 | **87**; 83; 78 |
 
-With the lean acceptor, about 80% of a typical request is the network, 14% the wait for the engine, and 3% the disk. The primary sends 120 MB/s and receives 70.
+With the lean acceptor, about 80% of a typical request is the network and "others", 14% the wait for the engine, and 3% the disk. The primary sends 120 MB/s and receives 70.
 
 ### The next limit
 
@@ -87,29 +87,36 @@ Two, two and one voters, 4 ms apart, which is 2 ms more than within a site. The 
 Before each fault, the primary is moved to the site that will fail. A site is cut off silently for 8 s; a destroyed one also has its gateways killed and their disks emptied, and is then rebuilt under load.
 A power loss drops the unsynced writes, and the host resets its connections.
 
-| Longest wait at the venue, ms | OUCH, which permits a second login | FIX, with a standby session in each pool |
+| Longest wait, ms; runs are separated by semicolons | OUCH, which permits a second login | FIX, with a standby session in each pool |
 |---|---|---|
-| The primary's site is cut off | OUCH_CUT | **3,618; 4,168** for new orders |
-| Each site is destroyed in turn | OUCH_DESTROY | Until the run's end, for orders denied with `SESSION_DOWN` |
-| Longest arrival of any request in those runs | OUCH_ARRIVAL | **5,495; 4,830** |
-| Orders refused, of 26 million requests | OUCH_REFUSED | **1.8; 2.1 million** |
+| The primary's site is cut off | 239 | **3,618; 4,168** for new orders |
+| Each site is destroyed in turn | 365, 531, 306 | Until the run's end, for orders denied with `SESSION_DOWN` |
+| Longest arrival of any request in those runs | 419 | **5,495; 4,830** |
+| Orders refused, of 26 million requests | 0 | **1.8; 2.1 million** |
 | A destroyed voter is current after, s | 8 to 13 | 9 to 19 |
 | The primary and its neighbour lose power | 192 | 878 |
 | The primary and a voter of another site lose power | 277 | 918 |
 | Orders refused in those two faults | 0 | **16,988** |
 
-**Over FIX, the venue held the lost host's logons for 2.4 to 3.4 s at a heartbeat interval of 1 s, and cancels waited up to 5.5 s.** Some replaces were denied with `SESSION_DOWN`.
+**Over FIX, the venue held the lost host's logons for 2.4 to 3.4 s at a heartbeat interval of 1 s, and requests, cancels included, arrived up to 5.5 s late.** Some replaces were denied with `SESSION_DOWN`.
 
 - In each run's first fault, the standby sessions logged on within 0.25 s, and the median new order waited 160 to 580 ms. Only the orders that were already on the blocked sessions waited for them.
 - In the next three, the standbys still had open orders, so they were logged on, and blocked too. **A standby covers one fault, until its orders have ended.**
 - In the first run, the new primary's engine was saturated from the takeover on, and acks waited up to 5.5 s. A local profile showed 38% in `PoolMoves`: each refused logon scanned its session's waiting requests.
   The second run had that fixed. The engine then mostly worked 30 to 50% during the hold, but was saturated for 3 to 4 s by the backlog afterwards, and acks waited up to 3.4 s.
 
-SITE_COST
+**The other sites cost one more round trip to them.** A commit took a mean of 5.9 ms, against 3.1 and 4.6 ms for three voters in one site, in runs of 20 s on the same machines.
+Before the faults above, it took 5.8 to 13 ms.
 
 ## A learner 30 ms away
 
-LEARNER
+| By run of 20 s | With the learner | Without |
+|---|---|---|
+| Steal of the worst host, % | 46 | 47 |
+| Mean time of a commit, ms | 3.1 | 4.6 |
+| p99 to the venue, ms | 1,119 | 1,928 |
+| The learner's lag as the primary sees it, median / highest of each second's sample, ms | 33 / 81 | |
+| The lag of its state machine behind that, ms | 14 / 129 | |
 
 ### Promotion
 
@@ -117,13 +124,13 @@ The voters were cut off and lost power after 40 s of load, with a million workin
 
 | Seconds after the loss | FIX | OUCH, four imports at once from 30 ms away | OUCH, one import at a time from 2 ms away |
 |---|---|---|---|
-| `promote` has written three replicas | 26 | 22 | P_PROMOTE |
-| A primary answers commands | 46 | 47 | P_PRIMARY |
-| The statements, of 330,000 fills, are imported | **Not within 190** | **Not within 180** | P_IMPORT |
-| An order is filled | | | P_FILL |
-| Positions that differ from the venues' | | | P_POSITIONS |
+| `promote` has written three replicas | 26 | 22 | 21 |
+| A primary answers commands | 46 | 47 | 46 |
+| The statements, of 330,000 fills, are imported | **Not within 190** | **Not within 180** | **155** |
+| An order is filled | | | **161** |
+| Positions that differ from the venues' | | | 0 of 67,120 |
 
-- The learner's last entry was from within 0.2 s of the cut.
+- **The import took 108 s, at about 3,000 rows a second,** to find the 49 fills that were missing. Its time grows with the day's fills.
 - **Over FIX, a restore requests every report since the last sequence reset,** although the learner lacked about 60 messages of a session. The lean acceptor keeps only 64 MiB of each, so the replay never began.
   One `session resync` of each venue, after 95 s, did not end the wait. At a venue that keeps them all, the replay's time grows with the day.
 - A group runs one import at a time. Four concurrent ones, each with a round trip of 30 ms, finished nothing in two minutes.
@@ -133,5 +140,5 @@ The voters were cut off and lost power after 40 s of load, with a million workin
 
 - `load` knew only the ack and the venue's answer, and the ledgers had their own clocks. `export-ledger --start-at` and `verify --latencies` now join them. Checking 32 million requests moves 12 GB of CSV, and takes three minutes.
 - The first promotion had no load, because of a wrong option that the rehearsal lacked. It is left out.
-- Three short runs had a venue host with 39 to 47% steal. Their p50 was 36 to 45 ms, two had waits of over 1.4 s, and all refused some requests. That machine was replaced.
+- Three short runs had a venue host with 39 to 47% steal. Their p50 was 36 to 45 ms, and all had waits of over 1.4 s and refused some requests. That machine was replaced.
 - The destruction of a site was emulated on the same machines, since a replacement takes longer than the rebuild.
