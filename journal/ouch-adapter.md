@@ -82,6 +82,7 @@ Those are single runs on JDK 17 at a load average of 43, so they show no gain be
 | A real venue that began its next session without a login | A bust in the ended session was lost without an alarm, if no order was open. | `RECONCILIATION_NEEDED`, if that session had an order. No login can fetch an ended session. |
 | Seed 37 of `shared` | A bust of a lost day's imported fill was a break after the next roll. The replay had given its number to the backup's day, and the second lookup tried only the current one. | Both stored days are searched. |
 | A promotion with real processes | A sell traded with a lost buy of its own strategy, and only the buy was busted. The search by match number found one fill, and reversed the sell. | See [below](#a-bust-with-an-unknown-clordid). |
+| Seed 4100131 of `per-venue` | The test venue lowered a replace twice, for prevented shares and at random, and its one answer had only the second quantity. The checker expected an event for each. | The venue omits the second change. The gateway was right. |
 | A real venue's statement | `reconcile --executions` refused it, because a ClOrdID has no date. | `--day` supplies the date. A row may still match an earlier day's order that was busted on that day. |
 | Seed 1065 of `shared` | The retry of a lost day's unfilled order reached the venue again. The replay had fenced its ID for the backup's day, and the repeated opening cleared the fence. | With an OUCH session, a repeated opening keeps the fence. It can then cover IDs that only an earlier day has used. |
 

@@ -133,17 +133,21 @@ final class MatchReporter {
         } else if (sampler.drawEvent(switches.changedTermsProbability())) {
             switch (sampler.random().nextInt(4)) {
                 case 0 -> accepted.price = editor.improvePrice(bookIndex);
-                case 1 ->
-                    editor.setOpenQuantity(
-                            bookIndex,
-                            editor.drawPartialQuantity(bookIndex, sampler.random()),
-                            Reason.VENUE_UNSOLICITED);
+                case 1 -> lowerQuantity();
                 case 2 -> accepted.timeInForce = Request.IOC;
                 default -> {
                     accepted.display = 'Z';
                     accepted.options.setValue(Appendage.BBO_WEIGHT, '1');
                 }
             }
+        }
+    }
+
+    /** Prevented shares have already lowered a replace. Its one answer could not report both quantities that the ledger would have. */
+    private void lowerQuantity() {
+        if (replacedOrder == null || replacedOrder.preventedQuantity == 0) {
+            editor.setOpenQuantity(
+                    bookIndex, editor.drawPartialQuantity(bookIndex, sampler.random()), Reason.VENUE_UNSOLICITED);
         }
     }
 

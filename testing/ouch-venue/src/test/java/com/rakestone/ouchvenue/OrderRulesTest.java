@@ -226,6 +226,25 @@ class OrderRulesTest {
     }
 
     @Test
+    void answerToAReplaceAfterASelfMatchDecrementHasOneLoweredQuantity() {
+        restartWith("aiq_cancel_probability=1", "changed_terms_probability=1");
+        IntStream.rangeClosed(1, 80).forEach(number -> client.exchangeMessages(encodeRestingBuy(number)));
+        venue.advanceMillis(10);
+        List<Report> decrements = client.reports.stream()
+                .filter(report -> report.getType() == 'D')
+                .toList();
+
+        decrements.forEach(
+                report -> client.exchangeMessages(encodeReplace(report.getInt(9), 100 + report.getInt(9), 200, -10)));
+
+        assertThat(client.reports.stream().filter(report -> report.getType() == 'U'))
+                .hasSizeGreaterThan(10)
+                .allSatisfy(replaced -> assertThat(decrements)
+                        .anyMatch(decrement -> decrement.getInt(9) == replaced.getInt(9)
+                                && replaced.getInt(18) == 200 - decrement.getInt(13)));
+    }
+
+    @Test
     void acceptedTermsCanDifferInEachPermittedWay() {
         restartWith("changed_terms_probability=1", "ioc_dead_state_probability=1");
         IntStream.rangeClosed(1, 40).forEach(number -> client.exchangeMessages(encodeRestingBuy(number)));
