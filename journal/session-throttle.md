@@ -41,6 +41,9 @@ At a throttle of 10 and 30 offered orders a second, no order reached the venue f
 
 With only the first two, one of four simulated failovers still exceeded a second, and the recovery from a stall of 8 s took over 4 s. The first two were not measured apart.
 
+With real processes at a load average of 45, the longest gap fell to 0.47 to 0.59 s in four crashes, and to 0.8 s in two handovers. The longest wait fell from 2.7 s to between 1.1 and 1.9 s.
+A run with amendments and 13 failovers in 28 s still had gaps of up to 4.0 s, which were not analysed.
+
 Merging every resend failed 3 of 150 seeds whose throttles were forced to between 64 and 100. Two were stalls: QuickFIX/J, if it requests a resend in ranges, can omit its next request unless a message has the range's last number.
 Keeping that number apart failed 21 seeds: the ranges then overlapped, and a venue ignores a whole gap fill whose first number it has consumed. So only a connection's first resend is merged, and only if it has no end.
 An old socket that delivers that first number late still costs the stall timeout of 5 s. A venue with ranges of 2 or 3 numbers still needs over 4 s at a throttle of 10.
