@@ -88,3 +88,19 @@ Once columns of version 3 had values, 0.2.0 refused such a snapshot with only `c
 `tools/check-upgrade` found that. A manifest with digests now has format version 4, which 0.2.0 refuses by name. The guess that it would then exit
 with 2 was wrong: it exits with 1 for every storage error, so systemd retries it, and the check now accepts both codes. A snapshot without
 any event file has no digest, and still gets the old message.
+
+## The golden files of 0.5.0
+
+Earlier files were recorded after their release, so nothing pinned a version's results between its release and the next change.
+Those of version 5 are recorded before the release, by `tools/golden/record-version`, and replayed by the live engine.
+
+- The generators have no OUCH session, pool, order type or scale, but the simulator has. Instead of extending them, `JournalSelection` runs 16 seeds
+  with each protocol, and repeatedly takes the journal that adds the most entry types, event reasons and non-empty tables. It prints what it omits.
+  The simulator sends no note, so a generator does.
+- We expected a bare `Engine` to record what a replica computes. It does not: a new group starts with the frozen engine and converts its state, and the
+  digests of all 22 trial files differed. The recorder now uses `VersionedEngine`.
+- One journal compressed to 1.8 MB, because 311 query results had 19 MB of fields. A result is now cut after 3,000 characters.
+- `check-upgrade` recorded clusters only as a step of an upgrade, which needs a later build. Recording now has its own entry point.
+- One of three recordings, on JDK 17.0.15 with ParallelGC, had zeros for the instructions of all 88 such venue requests of one file. Its entries, events
+  and snapshots equalled the previous recording's. The path only copies from a table into two new arrays, so we suspect the JIT compiler, without proof:
+  110 million calls of that path and 21 replays of nine journals did not repeat it. `record-version` now replays what it has recorded.

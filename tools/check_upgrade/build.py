@@ -27,6 +27,9 @@ SETTINGS = (
     "capacities.max_positions=20000",
     "capacities.max_orders_per_second=20000",
 )
+SYMBOLS_CSV = "symbol,reference_price,tick_size,lot_size\n" + "".join(
+    f"SYM{number},100,0.01,1\n" for number in range(1, 21)
+)
 TIMEOUT_S = 120
 REFUSAL_PATTERN = re.compile("formatVersion|format version|this build")
 
@@ -72,6 +75,8 @@ class Build:
     checkout: Path
     directory: Path
     venue_protocol: str = "simulated"
+    start_options: str = ""
+    symbols_csv: str = SYMBOLS_CSV
 
     def start_command(
         self, command: str, output: IO[str] | int = subprocess.PIPE, errors: int = subprocess.PIPE
@@ -134,12 +139,12 @@ class Build:
         return range(versions["supported"]["min"], versions["supported"]["max"] + 1)
 
     def create_cluster(self, layout: str) -> None:
-        rows = "".join(f"SYM{number},100,0.01,1\n" for number in range(1, 21))
         self.directory.mkdir()
-        self.directory.with_name("symbols.csv").write_text("symbol,reference_price,tick_size,lot_size\n" + rows)
+        self.directory.with_name("symbols.csv").write_text(self.symbols_csv)
         protocol_option = "" if self.venue_protocol == "simulated" else f"--venue-protocol {self.venue_protocol}"
         self.run_command(
             f"cluster start --dir {{directory}} --layout {layout} --strategies 6 {protocol_option} "
+            f"{self.start_options} "
             f"--venues {','.join(VENUES_BY_LAYOUT[layout])} --symbols-file {{directory}}/../symbols.csv "
             + " ".join(f"--set {setting}" for setting in SETTINGS)
         )

@@ -1,14 +1,13 @@
 """Trades on a release, stops or kills its cluster mid-day, and checks that this build continues from its data."""
 
 import importlib
-import json
 import random
-import shutil
 import subprocess
 import time
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from typing import Any
 
 from check_upgrade.build import TIMEOUT_S, VENUES_BY_LAYOUT, Build, require, require_fields, wait_until
 from cluster_control import CONFIGURATION_FILE
@@ -145,13 +144,8 @@ class RestartCheck:
             finally:
                 load.terminate()
 
-    def write_golden_file(self, path: Path, answers: dict[str, object]) -> None:
-        copy = self.directory.with_name("golden")
-        shutil.copytree(self.directory, copy, ignore=shutil.ignore_patterns("logs", "run"))
-        (copy / "answers.json").write_text(json.dumps(answers))
-        shutil.make_archive(str(path), "zip", copy)
-
-    def check_upgrade(self, is_killed: bool, golden_path: Path | None) -> None:
+    def record_release(self, is_killed: bool) -> tuple[list[dict], dict[str, Any]]:
+        """Trade on the release, and end its cluster. Return the requests' outcomes and the commands' answers."""
         self.trade_on_release()
         outcomes = self.strategy.send_requests(self.strategy.requests)
         online_answers = self.read_online_answers()
@@ -159,11 +153,13 @@ class RestartCheck:
         if is_killed:
             self.kill_under_load()
         self.released.run_command("cluster stop --dir {directory}")
-        offline_answers = self.read_offline_answers()
-        if golden_path:
-            self.write_golden_file(golden_path, {"offline": offline_answers, "online": online_answers, "halts": halts})
+        return outcomes, {"offline": self.read_offline_answers(), "online": online_answers, "halts": halts}
 
-        self.current.require_answers(offline_answers)
+    def check_upgrade(self, is_killed: bool) -> None:
+        outcomes, answers = self.record_release(is_killed)
+        online_answers, halts = answers["online"], answers["halts"]
+
+        self.current.require_answers(answers["offline"])
         require_audit_trail(self.current.read_audit_trail(), self.released.read_audit_trail())
         self.current.run_command("cluster start --dir {directory}")
         self.current.require_answers(online_answers)

@@ -3,6 +3,7 @@
 import shutil
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 from check_upgrade.build import Build, CheckError, require, require_fields, wait_until
 from check_upgrade.restart import RestartCheck
@@ -30,7 +31,8 @@ def read_statement(venue_directory: Path) -> str:
 class RestoreCheck(RestartCheck):
     """The cluster must have one group."""
 
-    def check_restore(self, restoring_build: Build, golden_path: Path | None) -> None:
+    def restore_backup(self, restoring_build: Build) -> dict[str, int]:
+        """Trade on the release, lose every replica, and start on a backup. Return the positions before the loss."""
         self.released.create_cluster(self.layout)
         self.strategy.send_new_requests(100)
         self.released.run_command("backup --replica 1 --output {directory}/../backup --timeout 60")
@@ -45,13 +47,20 @@ class RestoreCheck(RestartCheck):
             shutil.rmtree(data_directory)
         restoring_build.run_command("restore --from {directory}/../backup")
         self.start_unconfirmed(restoring_build)
+        return positions
+
+    def kill_after_replay(self, positions: dict[str, int]) -> dict[str, Any]:
+        """Return the release's answers to commands."""
+        wait_until(lambda: read_positions(self.released) == positions, "the venues' replay")
+        online_answers = {POSITIONS_COMMAND: self.released.read_json(POSITIONS_COMMAND)}
+        halts = self.released.read_halts()
+        self.released.kill_cluster()
+        return {"offline": {}, "online": online_answers, "halts": halts}
+
+    def check_restore(self, restoring_build: Build) -> None:
+        positions = self.restore_backup(restoring_build)
         if restoring_build is self.released:
-            wait_until(lambda: read_positions(self.released) == positions, "the venues' replay")
-            online_answers = {POSITIONS_COMMAND: self.released.read_json(POSITIONS_COMMAND)}
-            halts = self.released.read_halts()
-            self.released.kill_cluster()
-            if golden_path:
-                self.write_golden_file(golden_path, {"offline": {}, "online": online_answers, "halts": halts})
+            self.kill_after_replay(positions)
             self.start_unconfirmed(self.current)
 
         wait_until(self.try_confirmation, "the confirmation of the restore")

@@ -1,67 +1,47 @@
 package com.rakestone.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.rakestone.config.VenueProtocolName;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import com.rakestone.engine.EngineFixture.JournalEntry;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Frame;
+import com.rakestone.legacy.v4.GoldenJournal.Step;
 import com.rakestone.protocol.reference.SymbolDefinition;
-import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import java.io.IOException;
-import java.io.PrintStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.SplittableRandom;
-import java.util.zip.GZIPOutputStream;
+import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 
-/**
- * Writes golden journals into the directory that its first argument names: those of the generators in this directory or,
- * if seeds follow, those of the simulator's runs. It runs on a released build.
- */
+/** Writes golden journals into the directory that its argument names: the generators', and some of the simulator's. */
 final class JournalRecorder {
-    private static final int SNAPSHOT_COUNT = 6;
+    private static final int SNAPSHOT_COUNT = 3;
 
     private JournalRecorder() {}
 
-    public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
+    public static void main(String[] arguments) throws IOException {
+        ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(Level.OFF);
         Path directory = Path.of(arguments[0]);
-        if (arguments.length == 1) {
-            writeGeneratedFiles(directory);
-        }
-        for (int index = 1; index < arguments.length; index++) {
-            for (VenueProtocolName protocol : VenueProtocolName.values()) {
-                writeSimulatorFiles(directory, Long.parseLong(arguments[index]), protocol);
-            }
-        }
+        writeGeneratedFiles(directory);
+        JournalSelection.writeFiles(directory);
     }
 
-    private static void writeSimulatorFiles(Path directory, long seed, VenueProtocolName protocol)
-            throws IOException, ReflectiveOperationException {
-        for (var journal : SimulatorJournals.runSeed(seed, protocol).entrySet()) {
-            // Transcript reads every session of a file named "fix" as a FIX session.
-            boolean isMixed = protocol == VenueProtocolName.FIX
-                    && journal.getValue().stream()
-                            .anyMatch(entry -> Frame.getType(entry.frame(), 0) == ReportRunEntryDecoder.TEMPLATE_ID);
-            String name = "seed-%d-%s-group-%d.txt.gz"
-                    .formatted(seed, isMixed ? "mixed" : protocol.name().toLowerCase(Locale.ROOT), journal.getKey());
-            writeFile(directory.resolve(name), journal.getValue(), 2);
-        }
+    /** Applies the journal as a replica does, which starts with the frozen engine. */
+    static void writeFile(Path path, List<JournalEntry> journal, int snapshotCount) throws IOException {
+        GoldenReplay replay = new GoldenReplay(path.getFileName().toString());
+        Function<JournalEntry, List<String>> applyEntry = entry -> replay.applyStep(new Step(
+                entry.epoch(), entry.index(), entry.journalTimeNs(), entry.wallClockNs(), entry.frame().byteArray(), List.of()));
+        JournalFiles.writeFile(path, journal, snapshotCount, applyEntry, replay::takeSnapshot);
     }
 
     private static void writeGeneratedFiles(Path directory) throws IOException {
-        for (int seed = 1; seed <= 2; seed++) {
-            writeFile(directory.resolve("shared-" + seed + ".txt.gz"), runSingleGroup(seed).journal, SNAPSHOT_COUNT);
-        }
+        writeFile(directory.resolve("shared-1.txt.gz"), runSingleGroup(1).journal, SNAPSHOT_COUNT);
         GroupsFixture groups = runFourGroups();
         for (int groupId = 1; groupId <= 2; groupId++) {
             writeFile(directory.resolve("per-venue-" + groupId + ".txt.gz"), groups.getGroup(groupId).journal, SNAPSHOT_COUNT);
         }
-        for (int seed = 1; seed <= 6; seed++) {
+        for (int seed = 1; seed <= 3; seed++) {
             writeFile(directory.resolve("fix-" + seed + ".txt.gz"), new RandomFixSession(seed).runScenario().journal, 3);
         }
         writeFile(directory.resolve("many-orders.txt.gz"), runManyOrders().journal, 1);
@@ -118,27 +98,6 @@ final class JournalRecorder {
         if (lastNumber > groups.getGroup(targetId).engine.getAllocationOutbox().getReceivedNumber(sourceId)) {
             groups.deliverMessages(sourceId, targetId, Integer.MAX_VALUE);
             groups.deliverMessages(targetId, sourceId, 1);
-        }
-    }
-
-    private static void writeFile(Path path, List<EngineFixture.JournalEntry> journal, int snapshotCount)
-            throws IOException {
-        Transcript transcript = new Transcript(path.getFileName().toString());
-        Engine engine = new Engine(Capacities.MINIMAL, new MemoryHistory(), transcript);
-        List<String> snapshots = new ArrayList<>();
-        int entryCount = journal.size();
-        HexFormat hex = HexFormat.of();
-        try (PrintStream output = new PrintStream(new GZIPOutputStream(Files.newOutputStream(path)), false, UTF_8)) {
-            for (EngineFixture.JournalEntry entry : journal) {
-                entry.applyAsBatch(engine);
-                String frame = hex.formatHex(entry.frame().byteArray());
-                output.printf("entry %d %d %d %s%n", entry.epoch(), entry.journalTimeNs(), entry.wallClockNs(), frame);
-                transcript.drainLines(engine).forEach(output::println);
-                if ((entryCount - entry.index()) % (entryCount / snapshotCount) == 0) {
-                    snapshots.add("snapshot " + entry.index() + " " + hex.formatHex(Snapshots.takeSnapshot(engine)));
-                }
-            }
-            snapshots.forEach(output::println);
         }
     }
 }

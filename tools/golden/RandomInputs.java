@@ -138,7 +138,7 @@ final class RandomInputs {
         if (!summary.alarms().isEmpty()) {
             sendCommand(new Command.ClearBreaks());
             sendCommand(new Command.AcceptJournal());
-            sendCommand(new Command.ConfirmRestore());
+            sendCommand(new Command.ConfirmRestore(fixture.engine.getTradingDay()));
             resynchronizeSessions();
         }
         if (fixture.engine.isDiskLow()) {

@@ -1,6 +1,8 @@
 package com.rakestone.engine;
 
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryEncoder;
 import com.rakestone.protocol.sbe.DisconnectEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
@@ -8,6 +10,7 @@ import com.rakestone.protocol.sbe.ExpiredOrderEntryEncoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
+import com.rakestone.protocol.sbe.NoteEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
@@ -76,7 +79,7 @@ final class RandomStrategies {
 
     private void runRareStep(int strategyId) {
         TestOrder order = pickRecentOrder();
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(13)) {
             case 0, 1 -> {
                 for (int count = 0; count < 11; count++) {
                     replaceOrder(order);
@@ -101,8 +104,26 @@ final class RandomStrategies {
                 fixture.startEpoch();
                 reconnectStrategies();
             }
+            case 10 -> sendNote(strategyId);
             default -> logOnOtherInstance();
         }
+    }
+
+    private void sendNote(int strategyId) {
+        new NoteEntryEncoder()
+                .wrap(fixture.body, 0)
+                .strategyId(strategyId)
+                .logonNumber(fixture.getLogonNumber(strategyId))
+                .clientOrderId(drawId())
+                .quantity(random.nextLong())
+                .price(random.nextLong());
+        VenueDetails details = new VenueDetails().setValues("order", "execution", 1, "text");
+        int bodyLength = NoteEntryEncoder.BLOCK_LENGTH + details.getEncodedLength();
+        byte[] frame = new byte[Frame.HEADER_LENGTH + bodyLength];
+        int offset = Frame.putHeader(frame, 0, NoteEntryEncoder.TEMPLATE_ID, bodyLength);
+        fixture.body.getBytes(0, frame, offset, NoteEntryEncoder.BLOCK_LENGTH);
+        details.copyTo(frame, offset + NoteEntryEncoder.BLOCK_LENGTH);
+        fixture.applyFrame(frame);
     }
 
     private void reconnectStrategies() {

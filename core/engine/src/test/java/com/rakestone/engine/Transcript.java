@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** Describes what an engine emits as lines of words. The golden journals have these lines, so their format is fixed. */
 final class Transcript extends RecordingOutput {
-    private static final int MAX_ID = 8;
+    private static final int MAX_ID = 32;
 
     private final List<String> lines = new ArrayList<>();
     private final long[] lastRequestNumbers = new long[MAX_ID + 1];

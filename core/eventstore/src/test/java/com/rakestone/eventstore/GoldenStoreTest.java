@@ -32,24 +32,28 @@ class GoldenStoreTest {
     @ParameterizedTest
     @ValueSource(strings = {"v1", "v2", "v3", "v4"})
     void storeOfReleaseIsReadExtendedAndMerged(String version) throws IOException {
-        List<Event> events = generateEvents();
-        try (EventStore store = openStore(version)) {
-            assertHasEvents(store, events.subList(0, RECORDED_EVENT_COUNT));
-            List<String> recordedRuns = disk.list(RunLayout.NAME_PREFIX);
+        checkStoreIsReadExtendedAndMerged(version, List.of());
+    }
 
-            for (Event event : events.subList(RECORDED_EVENT_COUNT, EVENT_COUNT)) {
-                store.append(1, event, event.sequence);
-                clock.advance(2_000_000);
-                store.getAgent().doWork();
-            }
+    @Test
+    void storeOfVersion5IsMergedApartFromRetainedDaysRun() throws IOException {
+        checkStoreIsReadExtendedAndMerged("v5", List.of("ids-0000000000-100.run"));
+    }
 
-            assertThat(disk.list(RunLayout.NAME_PREFIX)).doesNotContainAnyElementsOf(recordedRuns);
-            assertHasEvents(store, events);
+    @Test
+    void storeOfVersion5FindsOutcomesOfRetainedDay() throws IOException {
+        try (EventStore store = openStore("v5")) {
+            OutcomeLookup lookup = store.createLookup();
+            assertThat(generateEvents().subList(0, RECORDED_EVENT_COUNT))
+                    .filteredOn(
+                            event -> lookup.searchRetainedOutcome(1, event.clientOrderId, true) == SearchResult.FOUND)
+                    .hasSize(RETAINED_EVENT_COUNT)
+                    .allMatch(event -> event.sequence <= RETAINED_EVENT_COUNT);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"v2", "v3", "v4"})
+    @ValueSource(strings = {"v2", "v3", "v4", "v5"})
     void storeOfReleaseKeepsRetainedDayAndEventHash(String version) throws IOException {
         try (EventStore store = openStore(version)) {
             assertThat(formatEvents(readEvents(store, DAY - 1)))
@@ -68,6 +72,25 @@ class GoldenStoreTest {
             generateEvents().subList(0, RECORDED_EVENT_COUNT).forEach(event -> store.append(1, event, event.sequence));
 
             assertThat(store.getEventHash()).isEqualTo(RECORDED_EVENT_HASH);
+        }
+    }
+
+    private void checkStoreIsReadExtendedAndMerged(String version, List<String> retainedRuns) throws IOException {
+        List<Event> events = generateEvents();
+        try (EventStore store = openStore(version)) {
+            assertHasEvents(store, events.subList(0, RECORDED_EVENT_COUNT));
+            List<String> recordedRuns = disk.list(RunLayout.NAME_PREFIX);
+
+            for (Event event : events.subList(RECORDED_EVENT_COUNT, EVENT_COUNT)) {
+                store.append(1, event, event.sequence);
+                clock.advance(2_000_000);
+                store.getAgent().doWork();
+            }
+
+            assertThat(disk.list(RunLayout.NAME_PREFIX))
+                    .filteredOn(recordedRuns::contains)
+                    .isEqualTo(retainedRuns);
+            assertHasEvents(store, events);
         }
     }
 

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Starts this build on the directories that a release left, which tools/check-upgrade wrote with that release's answers
+ * Starts this build on the directories that a release left, each with that release's answers
  * to commands. Their keys were generated for these files and protect nothing.
  */
 class GoldenClusterTest {
@@ -41,7 +41,7 @@ class GoldenClusterTest {
     Path directory;
 
     @Test
-    void killedClusterOfLatestReleaseGivesRecordedAnswers() throws IOException {
+    void killedClusterOfVersion4GivesRecordedAnswers() throws IOException {
         checkCluster("v4/shared-killed");
     }
 
@@ -65,6 +65,19 @@ class GoldenClusterTest {
             })
     void clusterOfReleaseGivesRecordedAnswers(String name) throws IOException {
         checkCluster(name);
+    }
+
+    @ParameterizedTest
+    @Tag("slow")
+    @ValueSource(
+            strings = {
+                "shared-fix-killed",
+                "per-venue-ouch-killed",
+                "per-account-stopped",
+                "shared-fix-unconfirmed-restore"
+            })
+    void clusterOfVersion5GivesRecordedAnswers(String name) throws IOException {
+        checkCluster("v5/" + name);
     }
 
     private void checkCluster(String name) throws IOException {
