@@ -324,6 +324,8 @@ With 20,000 working orders and two strategy processes, the faults of `FixPeakTes
 
 So the test remains an expected failure.
 
+With all kept changes and 182 ms/s of steal, one crash cost 90 ms and one freeze 458 ms, so neither is shown to be shorter. The crashed replica rejoined after 11.5 s.
+
 ### The unplanned changes of epoch
 
 With FIX venues, `bench` reports how far the epoch number rose. Each replica owns every third number, so the 5 of one main job were not five elections. Three of four runs reproduced it, with the same cause:

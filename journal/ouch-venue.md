@@ -136,7 +136,14 @@ With `--rate 200000 --duration 45 --chaos`, no check found a violation and no or
 | `evict` | 9 | 6 | 510 (`SLOW`) | 0 | 108 |
 | `refuse` | 9 | 6 | 386 (`PAUSE`) | 0 | 202 |
 
-That is 28 faults, not the intended 100 takeovers in each mode. No fault of `bench` loses a host for longer than 600 ms, so only the simulator shows a
+Two later runs of 30 s had only freezes, partitions, stalls and handovers, and also no violation or refusal. A third, with `refuse`, was ended by its time limit before it reported.
+
+| `--second-login` | Faults | Longest wait, ms | Of the other kinds of fault, ms | Steal |
+|---|---|---|---|---|
+| `mirror` | 8 | 734 and 603 (`STALL_THEN_PAUSE`) | 257 | 2,134 |
+| `evict` | 6 | 640 and 503 (`STALL_THEN_PAUSE`) | 266 | 706 |
+
+That is 42 faults, not the intended 100 takeovers in each mode. No fault of `bench` loses a host for longer than 600 ms, so only the simulator shows a
 refusing venue that holds a login until its timeout.
 
 ## Not built
