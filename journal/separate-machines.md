@@ -89,11 +89,12 @@ A power loss drops the unsynced writes, and the host resets its connections.
 
 | Longest wait, ms; runs are separated by semicolons | OUCH, which permits a second login | FIX, with a standby session in each pool |
 |---|---|---|
-| The primary's site is cut off | 239 | **3,618; 4,168** for new orders |
-| Each site is destroyed in turn | 365, 531, 306 | Until the run's end, for orders denied with `SESSION_DOWN` |
-| Longest arrival of any request in those runs | 419 | **5,495; 4,830** |
-| Orders refused, of 26 million requests | 0 | **1.8; 2.1 million** |
-| A destroyed voter is current after, s | 8 to 13 | 9 to 19 |
+| The primary's site is cut off | 239; 649 | **3,618; 4,168** for new orders |
+| Each site is destroyed in turn | 365, 531, 306; 501, 488, 359 | Until the run's end, for orders denied with `SESSION_DOWN` |
+| Longest arrival of any request in those runs | 419; 772 | **5,495; 4,830** |
+| The first seconds of load, before any fault | 336; **1,186** | 174; **1,396** |
+| Orders refused, of 26 million requests | 0; 0 | **1.8; 2.1 million** |
+| A destroyed voter is current after, s | 8 to 22 | 9 to 19 |
 | The primary and its neighbour lose power | 192 | 878 |
 | The primary and a voter of another site lose power | 277 | 918 |
 | Orders refused in those two faults | 0 | **16,988** |
@@ -106,17 +107,23 @@ A power loss drops the unsynced writes, and the host resets its connections.
   The second run had that fixed. The engine then mostly worked 30 to 50% during the hold, but was saturated for 3 to 4 s by the backlog afterwards, and acks waited up to 3.4 s.
 
 **The other sites cost one more round trip to them.** A commit took a mean of 5.9 ms, against 3.1 and 4.6 ms for three voters in one site, in runs of 20 s on the same machines.
-Before the faults above, it took 5.8 to 13 ms.
+Before the faults above, it took 5.5 to 13 ms.
 
 ## A learner 30 ms away
 
-| By run of 20 s | With the learner | Without |
+Two pairs of 20 s over FIX. The second has no ledger, so its p99 ends at the ack, on the busier load host.
+
+| By pair | With the learner | Without |
 |---|---|---|
-| Steal of the worst host, % | 46 | 47 |
-| Mean time of a commit, ms | 3.1 | 4.6 |
-| p99 to the venue, ms | 1,119 | 1,928 |
-| The learner's lag as the primary sees it, median / highest of each second's sample, ms | 33 / 81 | |
-| The lag of its state machine behind that, ms | 14 / 129 | |
+| Steal of the worst host, % | 46; 12 | 47; 20 |
+| Mean time of a commit, ms | 3.1; 7.2 | 4.6; 4.7 |
+| p99, ms | 1,119; 587 | 1,928; 349 |
+| Orders refused as too old | 0; **111,740** | **94,464; 90,363** |
+| The learner's lag as the primary sees it: median / highest of one sample a second, ms | 33 / 81; 35 / **159** | |
+| The lag of its state machine behind that, ms | 14 / 129; 6 / 103 | |
+
+**The learner's effect on p99 is below the noise, so it is not known:** the pairs disagree. The same job without a learner refused nothing in two runs on the main job's machines.
+The cause of the refusals here was not found; the primary's host was 90% busy in both.
 
 ### Promotion
 
