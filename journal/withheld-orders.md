@@ -94,4 +94,11 @@ give the same readings, and the first is the common one. So it was removed.
 
 **A mistake that a test found.** A voter whose clock had stepped forward kept its earlier samples for 2 s, took the role over, and counted the step as an outage. A vote now discards them.
 
-The price: a rebooted replica that wins before it has heard a primary no longer gets its voter's report. A standby that is paused from its first heartbeat until its takeover counts too little.
+**A mistake that a review found, with correct clocks.** A replica that had missed an election kept the earlier epoch's samples for up to 2 s after its return. If the new epoch's journal time had omitted an outage, a takeover
+in that time charged the outage to new orders, and canceled them unsent. Discarding the samples at the new epoch would let a backlog of heartbeats extend a deadline. So they are limited instead: a heartbeat behind the epoch's first batch
+was sent after the replica began to follow, which gives an upper bound. Test: `StaleRequestScenarioTest.outageBeforeAnOrderDoesNotCountTowardItsDeadline`.
+
+**The price, a regression from 0.4.0.** A rebooted replica that wins before it has heard a primary no longer gets the report of a voter that kept running. In the simulator, after 10 s without a primary and with the winner's clock 9 s behind,
+the former mechanism withheld both queued orders, and this one sends them. With 0, 5, 11, 12 or 60 s neither sends any. The clock must be behind by less than the outage, and by enough to leave less than the deadline.
+A clock that is ahead, or behind by more than the outage, ends the requests, which matters only if their deadline outlasts the reboot. A voter's report would fix this case again, and is not built.
+By reasoning, a standby that is paused from its first heartbeat until its takeover also counts too little.

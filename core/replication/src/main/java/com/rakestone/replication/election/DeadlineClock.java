@@ -25,6 +25,10 @@ final class DeadlineClock {
     private final NanoClock monotonicClock;
     private long windowStartNs;
 
+    // Each local clock when this replica began to follow its epoch.
+    private long followMonotonicNs;
+    private long followWallClockNs;
+
     // The journal time minus each local clock.
     private long monotonicBaseNs = NONE;
     private long wallBaseNs = NONE;
@@ -52,6 +56,22 @@ final class DeadlineClock {
         wallBaseNs = Math.max(wallBaseNs, journalTimeNs - wallClock.nanoTime());
         syncMarker.recordClockBases(
                 Math.max(monotonicBaseNs, previousMonotonicBaseNs), Math.max(wallBaseNs, previousWallBaseNs));
+    }
+
+    void onFollowEpoch() {
+        followMonotonicNs = monotonicClock.nanoTime();
+        followWallClockNs = wallClock.nanoTime();
+    }
+
+    /**
+     * A new epoch's journal time can omit an outage that the samples of an earlier epoch include. {@code journalTimeNs} must
+     * be from a heartbeat that was sent after {@link #onFollowEpoch}, so that it gives an upper bound even in a backlog.
+     */
+    void limitEarlierSamples(long journalTimeNs) {
+        monotonicBaseNs = Math.min(monotonicBaseNs, journalTimeNs - followMonotonicNs);
+        previousMonotonicBaseNs = Math.min(previousMonotonicBaseNs, journalTimeNs - followMonotonicNs);
+        wallBaseNs = Math.min(wallBaseNs, journalTimeNs - followWallClockNs);
+        previousWallBaseNs = Math.min(previousWallBaseNs, journalTimeNs - followWallClockNs);
     }
 
     /** The heartbeats that follow a vote are no backlog of an earlier suspension, so an earlier forward step can be forgotten. */

@@ -54,8 +54,6 @@ public final class RoleTransitions {
     private RoleState current;
     private boolean isRebootPlanned;
 
-    /** The last epoch that this process has led, or 0. */
-
     /** {@code recoveryFactory} creates the recovering role from the reason for the recovery. */
     public RoleTransitions(
             ElectionContext context,
@@ -159,6 +157,7 @@ public final class RoleTransitions {
             return standby;
         }
         log.durableState.promiseEpoch(epoch);
+        deadlineClock.onFollowEpoch();
         StandbyRole standby = new StandbyRole(context, this, owner, epoch);
         transitionTo(standby, reason);
         return standby;

@@ -29,6 +29,9 @@ final class StandbyRole extends VotingRole {
     private final Deadline streamRetry;
     private boolean isVotePending;
 
+    /** The epoch's first batch answers this role's request, so a heartbeat that follows it was sent after the role began. */
+    private final boolean lackedBatchOfEpoch;
+
     /** Creates a standby that has no primary. */
     StandbyRole(ElectionContext context, RoleTransitions roles, String reason) {
         this(context, roles, null, 0);
@@ -46,6 +49,7 @@ final class StandbyRole extends VotingRole {
     StandbyRole(ElectionContext context, RoleTransitions roles, @Nullable Peer owner, long epoch) {
         super(context, roles, epoch);
         this.owner = owner;
+        lackedBatchOfEpoch = log.journal.getLastEpoch() < epoch;
         streamRetry = new Deadline(context.clock(), context.options().heartbeatIntervalNs());
     }
 
@@ -107,8 +111,12 @@ final class StandbyRole extends VotingRole {
 
     @Override
     public void onHeartbeat(Peer peer) {
+        boolean isFromPrimary = isOwner(peer) && peer.hasRole(ReplicaRole.PRIMARY, epoch);
+        if (isFromPrimary && lackedBatchOfEpoch && log.journal.getLastEpoch() == epoch) {
+            roles.deadlineClock.limitEarlierSamples(peer.heartbeat.journalTimeNs());
+        }
         super.onHeartbeat(peer);
-        if (isOwner(peer) && peer.hasRole(ReplicaRole.PRIMARY, epoch)) {
+        if (isFromPrimary) {
             log.journalEditor.recordPrimaryTime(
                     peer.heartbeat.journalTimeNs(), context.clock().readMonotonicNs());
         }

@@ -442,6 +442,36 @@ class StaleRequestScenarioTest extends ClusterScenario {
         assertThat(listLedgerIds(LedgerRowType.NEW)).isEmpty();
     }
 
+    /** The epoch that the two restarted replicas start omits most of their outage from its journal time. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "3500, 0"})
+    void outageBeforeAnOrderDoesNotCountTowardItsDeadline(int venueOutageMs, int expectedOrderCount) {
+        startUncheckedCluster();
+        cluster.runFor(Duration.ofMillis(2500));
+        List<GatewayNode> restarted = List.of(primary, standbyA);
+        restarted.forEach(GatewayNode::kill);
+        cluster.setPartitioned(standbyB, restarted, true);
+        cluster.runFor(Duration.ofSeconds(10));
+        restarted.forEach(GatewayNode::start);
+        cluster.runUntil(() -> restarted.stream().anyMatch(replica -> replica.getPrimaryEpoch() != 0));
+        cluster.setPartitioned(standbyB, restarted, false);
+        cluster.runFor(Duration.ofMillis(200));
+        venue.kill();
+        awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.ACKED);
+
+        cluster.getOperator()
+                .getClient()
+                .transferPrimary(group.id(), group.replicas().indexOf(standbyB), Duration.ofSeconds(1));
+        cluster.runUntil(() -> standbyB.getPrimaryEpoch() != 0);
+        cluster.runFor(Duration.ofMillis(venueOutageMs));
+        venue.start();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(listLedgerIds(LedgerRowType.NEW))
+                .as("the orders at the venue")
+                .hasSize(expectedOrderCount);
+    }
+
     private void disableDeadline() {
         options.builder.strategies(List.of(
                 new StrategyConfiguration(1, List.of("ACCOUNT1"), 1, Optional.of(0)),
