@@ -29,7 +29,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | An idle FIX standby session whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `StandbySessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
 | A FIX venue that still reads a stalled connection after the session's next logon can receive more than the throttle in that second. | `ThrottleScenarioTest.burstFromAStalledConnectionIsWithinTheSuccessorsThrottle` |
-| A new primary that has heard no other since its host's reboot trusts its wall clock, whose error can end a send deadline early or extend it. | `StaleRequestScenarioTest.clockOffsetWithinARebootDoesNotChangeADeadline` |
+| A new primary that has followed no other since its host's reboot trusts its wall clock. One that is behind by less than the outage sends expired orders; one that is ahead, or further behind, can end requests unsent. If a voter has kept running, this is [a regression](withheld-orders.md#deadlines-across-a-takeover-in-journal-time-version-5) from 0.4.0. | `StaleRequestScenarioTest.clockOffsetWithinARebootDoesNotChangeADeadline`, `StaleRequestScenarioTest.clockOffsetOfARebootedWinnerDoesNotExtendADeadline` |
 
 ## Wrong or missing answers
 

@@ -367,6 +367,33 @@ class StaleRequestScenarioTest extends ClusterScenario {
     }
 
     @Test
+    @ExpectedToFail(value = "a rebooted winner does not get its voter's clock", withExceptions = AssertionError.class)
+    void clockOffsetOfARebootedWinnerDoesNotExtendADeadline() {
+        startUncheckedCluster();
+        cluster.runFor(Duration.ofMillis(2500));
+        venue.kill();
+        awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.ACKED);
+
+        // The standbys keep running and cannot elect each other. They miss an entry, so the rebooted replica wins.
+        cluster.setPartitioned(primary, List.of(standbyA, standbyB), true);
+        sendOrder(otherStrategy, venue, RESTING_PRICE);
+        cluster.runFor(Duration.ofMillis(20));
+        primary.losePower();
+        cluster.setPartitioned(standbyA, List.of(standbyB), true);
+        cluster.setPartitioned(primary, List.of(standbyA, standbyB), false);
+        cluster.runFor(Duration.ofSeconds(10));
+        primary.setWallClockOffset(Duration.ofSeconds(-9));
+        primary.start();
+        cluster.runUntil(() -> primary.getPrimaryEpoch() != 0);
+        venue.start();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(listLedgerIds(LedgerRowType.NEW))
+                .as("the orders at the venue")
+                .isEmpty();
+    }
+
+    @Test
     void clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest() {
         startUncheckedCluster();
         venue.kill();
