@@ -101,7 +101,10 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
   and the venues still fill resting orders when the wait for an idle cluster ends. The cause of the long restore is not analysed.
 - OUCH seed 296 waited 1.5 s on commit 672d8f79, when the primary's requests were blocked but the venues' heartbeats arrived. The seed passes on 47ad79fd, but no directed test shows that it is fixed.
 - The cancel of a FIX order that a bust reopens after 131,072 later ClOrdIDs lacks the tags that the bust does not echo. A venue that requires them leaves it working, with a break.
-- FIX seed 800059 of the `shared` layout failed with `SLOW_CANCEL` on commit c287dda0: a cancel in a flood with unordered IDs had no answer after 400 ms. So did 4100040 of `per-venue` on 46b7cd60. There the gateway never examined the cancel for overtaking, so `RequestBacklog.countMatches` is not the cause. It may have waited in the client.
+- Three FIX seeds fail with `SLOW_CANCEL`, a cancel in a flood without an answer after 400 ms: 800059 of `shared` on commit c287dda0, 4100040 of `per-venue` on 46b7cd60, and 4200151 of `shared` on 65ff0f9d and ce7db7da.
+  The cancel waits 250 to 400 ms behind its strategy's orders before the gateway reads it, and can overtake only after that. `StrategyAgent.receiveFrom` polls no session while the stage's queue to the sequencer is full,
+  which it was in 92 to 97% of those duty cycles, and with the simulator's small buffers a poll reads about 30 requests. In both `shared` seeds the simulator's 128 KiB backlog was also full, at 500 to 590 requests,
+  although `OverloadSchedule` assumes that it holds 800. There the cancel overtook at the next poll, 69 and 111 ms after it was read. The wait is not measured with production buffer sizes.
 - The applied replace of a FIX order that ended before its resync's cancel is reported as rejected if a sequence reset has discarded its confirmation.
 - An opening burst of 180,000 orders or more still has 45 to 67% denied as too old on 7 CPUs, and none on 14.
 

@@ -84,7 +84,7 @@ Those are single runs on JDK 17 at a load average of 43, so they show no gain be
 | A promotion with real processes | A sell traded with a lost buy of its own strategy, and only the buy was busted. The search by match number found one fill, and reversed the sell. | See [below](#a-bust-with-an-unknown-clordid). |
 | Seed 4100131 of `per-venue` | The test venue lowered a replace twice, for prevented shares and at random, and its one answer had only the second quantity. The checker expected an event for each. | The venue omits the second change. The gateway was right. |
 | A real venue's statement | `reconcile --executions` refused it, because a ClOrdID has no date. | `--day` supplies the date. A row may still match an earlier day's order that was busted on that day. |
-| Seed 1065 of `shared` | The retry of a lost day's unfilled order reached the venue again. The replay had fenced its ID for the backup's day, and the repeated opening cleared the fence. | With an OUCH session, a repeated opening keeps the fence. It can then cover IDs that only an earlier day has used. |
+| Seeds 1065 and 4200125 of `shared` | The retry of a lost day's unfilled order reached the venue again. The replay had fenced its ID for the backup's day, and the repeated opening cleared the fence. | With an OUCH session, a repeated opening keeps the fence. It can then cover IDs that only an earlier day has used. |
 
 The first two seeds pass on that commit with their fix, and each fault has a directed test that fails without it.
 
