@@ -101,6 +101,18 @@ Those of version 5 are recorded before the release, by `tools/golden/record-vers
   digests of all 22 trial files differed. The recorder now uses `VersionedEngine`.
 - One journal compressed to 1.8 MB, because 311 query results had 19 MB of fields. A result is now cut after 3,000 characters.
 - `check-upgrade` recorded clusters only as a step of an upgrade, which needs a later build. Recording now has its own entry point.
-- One of three recordings, on JDK 17.0.15 with ParallelGC, had zeros for the instructions of all 88 such venue requests of one file. Its entries, events
-  and snapshots equalled the previous recording's. The path only copies from a table into two new arrays, so we suspect the JIT compiler, without proof:
-  110 million calls of that path and 21 replays of nine journals did not repeat it. `record-version` now replays what it has recorded.
+
+### A recording that was wrong
+
+One of three recordings, on JDK 17.0.15 with ParallelGC, had zeros for the instructions of all 88 such venue requests of one file. Its entries, events
+and snapshots equalled the previous recording's. The tests' `RequestFrames.encodeRequest` only copies such a request through two new arrays.
+
+| Experiment | Result |
+|---|---|
+| 110 million calls of that path, and 21 replays of nine journals, in new JVMs | No wrong request |
+| Replays in the recorder's JVM, after its simulator runs | In 3 of 4 JVMs, 612 entries of each replay had wrong lines through `Transcript`. |
+| In one such JVM, the same methods from another caller, with new and with reused arrays | Correct |
+| The recorder with `dontinline` for `encodeRequest` | No wrong line in 2 of 2 JVMs |
+
+So we attribute it to C2's code for `Transcript`, but have not identified the compiler's fault. The gateway calls the same copying methods on long-lived arrays,
+and has shown no such result. The tests run with C1. The recorder now has that option, and `record-version` replays what it has recorded.
