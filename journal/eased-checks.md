@@ -31,6 +31,19 @@ The longer stall showed one more limit. A recovery sends a gap fill for each num
 
 `OuchClusterTest` was no weaker, but took Nassau's trading day from the clock before the gateways took theirs. It now starts Nassau with the group's day.
 
+## Later changes
+
+These were compared by reading.
+
+| Check | Verdict |
+|---|---|
+| `PreviousDayRetryScenarioTest` replaced the expected failure of a retry after a day roll | Stricter: it keeps the check of the venue's arrivals, for 20 orders, and adds the answer and a takeover. The former test was wrong: its instance had a resume point of the new day, which makes the request a new order, as `sameOrderIsNewWithAResumePointOfTheNewDay` now asserts. No test shows the remaining issue after two day rolls or an account's move. |
+| The restore from before a temporary group moved to `TemporaryGroupScenarioTest` | As strict. The former test required a refusal too. The new one adds and removes a real group, and shows that a later backup is confirmable. It supplies the record of `keys/removed-sessions`, which the former one lacked. Without that file the restore is still accepted: that is [a limit](inherent-limits.md) without a test. |
+| `AccountHolderScenarioTest` requires a refusal after the restores of both the former group and the holder | A weaker property: the former test required the position with the transferred bust. The new one requires that the move and the confirmation are refused until the operator abandons the account, and asserts no position. So the wrong position is no longer silent, but the bust is not recovered. |
+| `FormerCommandTableTest` requires that an eviction is reported, instead of that none happens | The former property needed unbounded memory. With `AdminClientTest.retryIsNotSentToAGroupThatMayHaveForgottenIt`, it covers the refusal, but in two halves: no test takes the flag from a real engine, or `--command-id` to `markAsRetry`. A `halt`, a `kill` and an earlier release's command are still applied again. |
+| `RecoveryTest.laggingWinnerSkipsNoCommittedEntry` expects one more entry | As strict. The comparison is still exact. The fixture's hosts have different wall clocks, and the winner now journals that offset. |
+| The simulator's settlements and `ReportingVenue.settleExecutions` pass the flag that busts recovered fills | As strict: with the flag, the command does exactly what it did before, and no assertion changed. But no random run uses the default, so none would find a complete statement that is wrongly refused. Only directed tests do, such as `MissedFillTest` and `FixRestoreScenarioTest`. |
+
 ## The deleted tests of the old restore
 
 | Class | Its behaviour now |

@@ -15,7 +15,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A late fill or bust for which the venue states no time counts as later than the cutoff of `positions load`, with an alarm. If the file includes it, it counts twice. The simulated protocol states no times. | `PositionCutoffTest.bustWithoutATimeThatALoadIncludesIsCountedOnce` |
 | An ID is a new order if it is sent with a venue or account of another group, or without a resume point after two day rolls or its account's move. | `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
 | A start does not detect another group's `derived-*` file that was copied over its own if an earlier release wrote the manifest without digests. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileUnderAnEarlierReleasesManifest` |
-| After `promote`, the former site can still trade at a FIX venue until the sessions' logon credentials are replaced. | No test. [The promotion's design](promotion.md) describes a simulated run. |
+| After `promote`, the former site can still trade at a FIX or OUCH venue until the sessions' logon credentials are replaced. | No test. [The promotion's design](promotion.md) describes a simulated run. |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 | A restore of an account's former group from before the move transfers no bust that followed it. An alarm blocks `confirm-restore`. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
 
