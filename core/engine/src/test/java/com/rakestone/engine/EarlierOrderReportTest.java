@@ -10,10 +10,14 @@ import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reports of orders whose trading day has closed. */
@@ -85,6 +89,48 @@ class EarlierOrderReportTest {
         assertReservedAndCanceled(1);
     }
 
+    /** No timer entry separates the cancel's reject from the second bust. */
+    @Test
+    void bustThatReopensAnOrderDirectlyAfterItsCancelRejectCancelsItAgain() {
+        venue.openOrder(1, 10);
+        venue.sendFill(1, 70, 5, 5, 5);
+        venue.sendFill(1, 71, 5, 10, 0);
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 5, 5, createBustTerms(72, 71, 5));
+        venue.link.fireTimer(200);
+        venue.rejectCancel(VenueOrderStatus.EXPIRED, Reason.TOO_LATE);
+
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 0, 10, createBustTerms(73, 70, 5));
+        venue.link.fireTimer(200);
+
+        assertThat(venue.takeRequests()).containsExactly("CANCEL 0 of 1");
+        assertThat(venue.getWorkingNotional()).isGreaterThanOrEqualTo(200);
+        venue.confirmCancel();
+        venue.link.fireTimer(200);
+        assertThat(venue.getWorkingNotional()).isZero();
+    }
+
+    /** Each execution of the unknown order is held for a lookup. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void secondBustOfAnUnknownOrderThatFilledAgainIsReservedAndCanceled(boolean isCancelRejected) {
+        venue.openOrder(2, 10);
+        venue.sendFill(2, 70, 10, 10, 0);
+        sendReopeningBust(1);
+        applyFailedLookup();
+        venue.link.fireTimer(200);
+        assertThat(venue.takeRequests()).containsExactly("CANCEL 0 of 1");
+        venue.sendFill(1, 73, 10, 10, 0);
+        applyFailedLookup();
+        if (isCancelRejected) {
+            venue.rejectCancel(VenueOrderStatus.EXPIRED, Reason.TOO_LATE);
+        }
+
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 0, 10, createBustTerms(74, 73, 10));
+        applyFailedLookup();
+
+        assertReservedAndCanceled(1);
+    }
+
     @Test
     void repeatedCancelOfARemovedStrategyIsNoBreak() {
         venue = new ReportingVenue();
@@ -135,13 +181,11 @@ class EarlierOrderReportTest {
     }
 
     private void sendReopeningBust(long orderId) {
-        venue.sendReport(
-                InboundType.BUSTED,
-                orderId,
-                VenueOrderStatus.WORKING,
-                0,
-                10,
-                venue.setTerms(72, 71, 10).andThen(bust -> bust.orderPrice = 20));
+        venue.sendReport(InboundType.BUSTED, orderId, VenueOrderStatus.WORKING, 0, 10, createBustTerms(72, 71, 10));
+    }
+
+    private Consumer<InboundMessage> createBustTerms(long executionId, long referencedId, long quantity) {
+        return venue.setTerms(executionId, referencedId, quantity).andThen(bust -> bust.orderPrice = 20);
     }
 
     private void assertReservedAndCanceled(long orderId) {

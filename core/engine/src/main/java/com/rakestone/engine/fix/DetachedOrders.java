@@ -315,7 +315,7 @@ final class DetachedOrders {
     }
 
     /** A venue may refuse the cancel of an order's other IDs without calling them unknown. */
-    private void deleteEndedOrders(int sessionId) {
+    void deleteEndedOrders(int sessionId) {
         Set<List<Long>> endedOrders = rows.streamSessionRows(sessionId)
                 .filter(row -> rows.isSet(row, DetachedOrderTable.HAS_ORDER_ENDED))
                 .mapToObj(this::getOrderKey)

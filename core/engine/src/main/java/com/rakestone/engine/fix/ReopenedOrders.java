@@ -50,6 +50,10 @@ final class ReopenedOrders {
         if (!message.hasWorkingQuantity()) {
             return;
         }
+        if (message.changesEarlierFill() && rows.size() > 0) {
+            // The rows of an ended order remain until the next timer entry, which would delete them without a cancel.
+            new DetachedOrders(fix).deleteEndedOrders(booking.getSessionId());
+        }
         int row = rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
         if (row == NO_ROW && order == NO_ROW && message.changesEarlierFill()) {
             // It may name an earlier version of a detached order.

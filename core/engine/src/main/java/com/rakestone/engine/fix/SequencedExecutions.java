@@ -147,6 +147,7 @@ final class SequencedExecutions {
         OrderStateChecks stateChecks = new OrderStateChecks(fix, message, booking);
         int bookedOrder = executedOrder.findLiveOrder(sessionId, message);
         if (isNew) {
+            new DetachedOrders(fix).deleteEndedVersion(sessionId, message);
             new ReopenedOrders(fix, message, booking).checkReport(bookedOrder, wasOpen, getOrderKey());
             stateChecks.checkOrder(bookedOrder);
         } else if (state.orders.isSet(bookedOrder, OrderTable.IS_OPEN)) {
