@@ -96,8 +96,6 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
 
     /** On a shared thread, agents run in the order of their stages, so an order crosses them in one duty cycle. */
     void start(List<StageAgent> agents, StageChannels channels, ErrorHandler errorHandler) {
-        // A stage that has neither a wakeup nor a transport has no worker yet.
-        agents.forEach(agent -> getWorker(agent.stage(), agent.instanceIndex()));
         List<StageAgent> allAgents = new ArrayList<>(agents);
         LoadMonitor monitor = new LoadMonitor(
                 () -> channels.areOrdersExpected(Stage.ENGINE),
@@ -105,15 +103,11 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
                 SystemNanoClock.INSTANCE);
         if (!tuning.getSpinDuration().isZero()) {
             allAgents.add(enableMerging(monitor));
-            enableScaling(List.of(Stage.STRATEGY), ThreadScaler.Limits.STRATEGIES, allAgents, channels, monitor);
-            enableScaling(List.of(Stage.VENUE), ThreadScaler.Limits.VENUES, allAgents, channels, monitor);
-            enableScaling(
-                    List.of(Stage.ENGINE, Stage.EVENTS),
-                    ThreadScaler.Limits.ENGINE_AND_EVENTS,
-                    allAgents,
-                    channels,
-                    monitor);
+            enableScaling(Stage.STRATEGY, allAgents, channels, monitor);
+            enableScaling(Stage.VENUE, allAgents, channels, monitor);
         }
+        // A stage that has neither a wakeup nor a transport has no worker yet.
+        allAgents.forEach(agent -> getWorker(agent.stage(), agent.instanceIndex()));
         Map<String, Agent> pinningAgents = createPinningAgents(channels);
         workers.forEach((name, worker) -> {
             Stream<Agent> stageAgents = allAgents.stream()
@@ -143,14 +137,9 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
                 .toList();
     }
 
-    /** Returns the names of the threads of a stage of the order path. */
+    /** Returns the names of the threads of {@link Stage#STRATEGY} or {@link Stage#VENUE}. */
     private List<String> listThreads(Stage stage) {
-        int instanceCount = switch (stage) {
-            case VENUE -> tuning.getVenueThreadCount();
-            case STRATEGY -> tuning.getStrategyThreadCount();
-            default -> 1;
-        };
-        return IntStream.range(0, instanceCount)
+        return IntStream.range(0, stage == Stage.VENUE ? tuning.getVenueThreadCount() : tuning.getStrategyThreadCount())
                 .mapToObj(index -> getThreadName(stage, index))
                 .distinct()
                 .toList();
@@ -161,49 +150,31 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         AgentThread sequencer = getWorker(Stage.SEQUENCER, 0).thread();
         listMainThreads().stream()
                 .skip(1)
-                // The event stage reaches the sequencer's thread through the engine's.
-                .filter(name -> !name.equals(getThreadName(Stage.EVENTS, 0)))
-                .map(this::getThread)
+                .map(name -> Objects.requireNonNull(workers.get(name)).thread())
                 .forEach(thread -> thread.enableMerging(sequencer, monitor::isLoadLow));
         return new StageAgent(Stage.SEQUENCER, 0, monitor);
     }
 
-    /** Merges the threads of {@code stages} into each other while they are not needed. Replaces their agents. */
-    private void enableScaling(
-            List<Stage> stages,
-            ThreadScaler.Limits limits,
-            List<StageAgent> agents,
-            StageChannels channels,
-            LoadMonitor monitor) {
-        List<String> names = stages.stream()
-                .flatMap(stage -> listThreads(stage).stream())
-                .distinct()
-                .toList();
-        if (names.size() == 1) {
+    /** Merges the threads of a stage's instances into each other while they are not needed. Replaces their agents. */
+    private void enableScaling(Stage stage, List<StageAgent> agents, StageChannels channels, LoadMonitor monitor) {
+        int threadCount = listThreads(stage).size();
+        if (threadCount == 1) {
             return;
         }
         // A low load merges every thread anyway. The burst that ends it must not wait a window for all but the first.
         ThreadScaler scaler = new ThreadScaler(
-                names.size(),
-                limits,
-                () -> channels.areOrdersExpected(stages.get(0)) && !monitor.isLoadLow(),
-                SystemNanoClock.INSTANCE);
-        agents.replaceAll(agent -> stages.contains(agent.stage())
+                threadCount, () -> channels.areOrdersExpected(stage) && !monitor.isLoadLow(), SystemNanoClock.INSTANCE);
+        agents.replaceAll(agent -> agent.stage() == stage
                 ? new StageAgent(
-                        agent.stage(),
-                        agent.instanceIndex(),
-                        scaler.createTimedAgent(
-                                names.indexOf(getThreadName(agent.stage(), agent.instanceIndex())), agent.agent()))
+                        stage, agent.instanceIndex(), scaler.createTimedAgent(agent.instanceIndex(), agent.agent()))
                 : agent);
-        IntStream.range(1, names.size())
-                .forEach(index -> getThread(names.get(index))
+        IntStream.range(1, threadCount)
+                .forEach(index -> getWorker(stage, index)
+                        .thread()
                         .enableMerging(
-                                getThread(names.get(ThreadScaler.getParentIndex(index))),
+                                getWorker(stage, ThreadScaler.getParentIndex(index))
+                                        .thread(),
                                 () -> monitor.isLoadLow() || scaler.isMerged(index)));
-    }
-
-    private AgentThread getThread(String name) {
-        return Objects.requireNonNull(workers.get(name)).thread();
     }
 
     /**

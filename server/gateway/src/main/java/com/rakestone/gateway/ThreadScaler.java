@@ -8,10 +8,10 @@ import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 
 /**
- * Decides how many threads run the instances of one stage, or the engine and event stages, so that no more of them spin
- * than the load needs. The count is a power of two, and instance {@code i} runs on thread {@code i % count}.
+ * Decides how many threads run the instances of one stage, so that no more of them spin than the load needs. The count is
+ * a power of two, and instance {@code i} runs on thread {@code i % count}.
  *
- * <p>A stage with sockets makes one system call for whatever each has, so it is nearly always working, at any high rate. What
+ * <p>A stage makes one system call for whatever a socket has, so it is nearly always working, at any high rate. What
  * rises with the load is the <i>pass time</i>: the sum of the mean duty cycles of a thread's instances, which is how long
  * a request can wait for that thread. See journal/session-threads.md.
  */
@@ -19,22 +19,15 @@ final class ThreadScaler {
     static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(50);
     static final int WINDOWS_PER_REDUCTION = 20;
 
-    /** A thread is above a limit if it exceeds both of its values. */
-    record Limit(double utilization, long passTimeUs) {}
+    /** A thread that exceeds both in a window activates all threads. */
+    private static final double MAX_UTILIZATION = 0.8;
 
-    /**
-     * @param activation a thread above it in one window activates all threads
-     * @param reduction the count is halved if that would have left no thread above it, on average
-     */
-    record Limits(Limit activation, Limit reduction) {
-        static final Limits STRATEGIES = new Limits(new Limit(0.8, 500), new Limit(0.6, 100));
+    private static final long MAX_PASS_TIME_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
-        /** One thread's pass over 17 busy sessions takes 300 µs, and over 500 in some windows. */
-        static final Limits VENUES = new Limits(new Limit(0.8, 1000), new Limit(0.6, 200));
+    /** The count is halved if that would have left every thread below either, on average. */
+    private static final double MAX_MERGED_UTILIZATION = 0.6;
 
-        /** The engine and event stages have no sockets, so their working time follows the load. */
-        static final Limits ENGINE_AND_EVENTS = new Limits(new Limit(0.85, 0), new Limit(0.65, 0));
-    }
+    private static final long MAX_MERGED_PASS_TIME_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
     /** Merged instances have longer duty cycles than predicted, so a reduction can fail. Each failure doubles the wait. */
     private static final int MAX_REDUCTION_BACKOFF = 32;
@@ -43,7 +36,6 @@ final class ThreadScaler {
     private static final int SLOT_STRIDE = 16;
 
     private final int instanceCount;
-    private final Limits limits;
     private final int maxThreadCount;
     private final BooleanSupplier mayMerge;
     private final NanoClock clock;
@@ -58,9 +50,8 @@ final class ThreadScaler {
     private boolean isReductionUnproven;
 
     /** @param mayMerge while it is false, all threads are active, so a takeover starts with all of them */
-    ThreadScaler(int instanceCount, Limits limits, BooleanSupplier mayMerge, NanoClock clock) {
+    ThreadScaler(int instanceCount, BooleanSupplier mayMerge, NanoClock clock) {
         this.instanceCount = instanceCount;
-        this.limits = limits;
         this.mayMerge = mayMerge;
         this.clock = clock;
         maxThreadCount = BitUtil.findNextPositivePowerOfTwo(instanceCount);
@@ -110,14 +101,15 @@ final class ThreadScaler {
             threadCount = maxThreadCount;
             reductionBackoff = 1;
             restartReductionPeriod(nowNs);
-        } else if (window.hasThreadAbove(threadCount, limits.activation(), nowNs)) {
+        } else if (window.hasThreadAbove(threadCount, MAX_UTILIZATION, MAX_PASS_TIME_NS, nowNs)) {
             threadCount = maxThreadCount;
             reductionBackoff =
                     isReductionUnproven ? Math.min(MAX_REDUCTION_BACKOFF, 2 * reductionBackoff) : reductionBackoff;
             restartReductionPeriod(nowNs);
         } else if (nowNs - reductionPeriod.startTimeNs >= WINDOW_NS * WINDOWS_PER_REDUCTION * reductionBackoff) {
-            boolean isReduced =
-                    threadCount > 1 && !reductionPeriod.hasThreadAbove(threadCount / 2, limits.reduction(), nowNs);
+            boolean isReduced = threadCount > 1
+                    && !reductionPeriod.hasThreadAbove(
+                            threadCount / 2, MAX_MERGED_UTILIZATION, MAX_MERGED_PASS_TIME_NS, nowNs);
             threadCount /= isReduced ? 2 : 1;
             restartReductionPeriod(nowNs);
             isReductionUnproven = isReduced;
@@ -151,8 +143,8 @@ final class ThreadScaler {
             }
         }
 
-        /** Returns whether one of {@code count} threads would have been above {@code limit} in this period. */
-        boolean hasThreadAbove(int count, Limit limit, long nowNs) {
+        /** Returns whether one of {@code count} threads would have exceeded both limits in this period. */
+        boolean hasThreadAbove(int count, double maxUtilization, long maxPassTimeNs, long nowNs) {
             for (int threadIndex = 0; threadIndex < count; threadIndex++) {
                 long workingTimeNs = 0;
                 long passTimeNs = 0;
@@ -161,8 +153,7 @@ final class ThreadScaler {
                     workingTimeNs += timeNs;
                     passTimeNs += timeNs / Math.max(1, totals.get(getSlot(index) + 1) - initialCycleCounts[index]);
                 }
-                if (workingTimeNs > limit.utilization() * (nowNs - startTimeNs)
-                        && passTimeNs > TimeUnit.MICROSECONDS.toNanos(limit.passTimeUs())) {
+                if (workingTimeNs > maxUtilization * (nowNs - startTimeNs) && passTimeNs > maxPassTimeNs) {
                     return true;
                 }
             }

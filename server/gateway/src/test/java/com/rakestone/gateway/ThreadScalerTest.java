@@ -14,8 +14,7 @@ class ThreadScalerTest {
     private long timeNs;
     private long workingTimeNs;
     private boolean mayMerge = true;
-    private final ThreadScaler scaler =
-            new ThreadScaler(INSTANCE_COUNT, ThreadScaler.Limits.STRATEGIES, () -> mayMerge, () -> timeNs);
+    private final ThreadScaler scaler = new ThreadScaler(INSTANCE_COUNT, () -> mayMerge, () -> timeNs);
     private final Agent stage = new Agent() {
         @Override
         public int doWork() {
