@@ -99,7 +99,14 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 - A restore or promotion requests each FIX session's resend from message 1. After 40 s at 200,000 requests/s, a venue that kept only 64 MiB did not answer, and the restore had not finished after 150 s. One `session resync` did not end that.
 - OUCH seed 1089 of `per-account` has `NO_PROGRESS` in a procedure run on commit 47ad79fd, and passes on aecb37b0. After a restore of 200 simulated seconds, every session is up and has no unanswered request,
   and the venues still fill resting orders when the wait for an idle cluster ends. The cause of the long restore is not analysed.
-- OUCH seed 296 waited 1.5 s on commit 672d8f79, when the primary's requests were blocked but the venues' heartbeats arrived. The seed passes on 47ad79fd, but no directed test shows that it is fixed.
+- A blocked path between the primary and an OUCH venue causes no handover within one second, although the simulator requires that if the venue accepts a second login. A logged-in connection ends only after
+  `silence_timeout_ms`, by default 3 s, and `VenueConnector.countsAsReachable` counts the venue for over a second after its last packet. Seed 4200153 of `per-account` has `WAIT` on commit 65ff0f9d:
+  both directions were blocked for 1.5 s, and an order waited 1,459 ms, until the repair. Seed 296 waited 1.5 s on 672d8f79, when only the requests were blocked; it passes on 47ad79fd. Why few seeds show this is not analysed.
+- OUCH seed 4200166 of `per-venue` has `WAIT` on commit 65ff0f9d, and the check is wrong. Only the venue's reports were blocked, and the cancel arrived after 6 ms. Its IOC order had ended, so the venue's `DISCARDED` row
+  names no order, and `WaitCheck` measured the 1,120 ms until the order's final event. That delay of the reports is real, and has the previous entry's cause.
+- OUCH seed 4200022 of `shared` has `FALSE_DENIAL` on commit 65ff0f9d, and the check is wrong. The venue began its next session during a day roll, and the gateway read no End of Session. An order of the new day was acked 2 ms after
+  a connection reset, and before the login that showed the new session. `SessionEnds.endVenueSession` then raises the [documented break](../docs/operating/ouch-venues.md#breaks), but `DenialReasons` allows `VENUE_BREAK` only at a restored venue.
+  The break is safe but was unnecessary, because that order had never been written. The engine treats every open order as one that the ended session may have executed.
 - The cancel of a FIX order that a bust reopens after 131,072 later ClOrdIDs lacks the tags that the bust does not echo. A venue that requires them leaves it working, with a break.
 - Three FIX seeds fail with `SLOW_CANCEL`, a cancel in a flood without an answer after 400 ms: 800059 of `shared` on commit c287dda0, 4100040 of `per-venue` on 46b7cd60, and 4200151 of `shared` on 65ff0f9d and ce7db7da.
   The cancel waits 250 to 400 ms behind its strategy's orders before the gateway reads it, and can overtake only after that. `StrategyAgent.receiveFrom` polls no session while the stage's queue to the sequencer is full,
