@@ -44,6 +44,19 @@ These were compared by reading.
 | `RecoveryTest.laggingWinnerSkipsNoCommittedEntry` expects one more entry | As strict. The comparison is still exact. The fixture's hosts have different wall clocks, and the winner now journals that offset. |
 | The simulator's settlements and `ReportingVenue.settleExecutions` pass the flag that busts recovered fills | As strict: with the flag, the command does exactly what it did before, and no assertion changed. But no random run uses the default, so none would find a complete statement that is wrongly refused. Only directed tests do, such as `MissedFillTest` and `FixRestoreScenarioTest`. |
 
+## The FIX port's tests and the OUCH test venue
+
+These were compared by reading, and three also by a temporary change of the code or the test.
+
+| Check | Verdict |
+|---|---|
+| `floodThatIsNeverReadEndsAtItsMemoryLimitAndDelaysNobody` sends 24,000 duplicate ClOrdIDs instead of 12,000 distinct ones | The same assertions and limit, but narrower. A full session now refuses an unknown ClOrdID for 4 bytes, so the former flood no longer reaches the logout. `fullSessionRefusesEveryOrderAndStillCancelsAndReports` has that flood, but reads its answers and times no other strategy. With the former flood restored, the limit of 50 ms still held, and only the logout was missing. |
+| `repeatedCopyKeepsItsTradeReportId` replaced `tradeReportIdHasTheJournalGeneration` | **Not as strict.** It adds that a repeated fill and bust keep their IDs. But the former test pinned the format, and the generation that keeps a new execution from reusing an ID. With the execution's ID, and a recovered fill's sequence and generation, removed from tag 571, the restore and drop copy scenarios and `SessionStateTest` still pass. No other test reads that tag. The [check with real processes](promise-check.md#the-check-after-the-last-fixes-of-050) found no ID with two executions across restores. |
+| `resendOfALostOrderDoesNotTradeAgain` first expects the lost order's fill | Stricter: that fill must have PossResend and no ClOrdID. Every refusal and the count of the venue's orders remain. |
+| An order without its Price expects a BusinessMessageReject instead of a Reject | As strict: Price is only conditionally required, which is 380=5. The test still requires the exact answer, and that the ClOrdID stays unused. A missing OrdType takes over the case of 373=1. |
+| The Logon without HeartBtInt has tag 383 instead of 58 | As strict: a Logon has no tag 58, so that case would now have two errors. The Logout must still name tag 108. |
+| The OUCH test venue lowers a replace at most once | The same checks, on a narrower workload. Its ledger had two quantities that one Replaced cannot report, so the venue was wrong, and its new test fails without the change. But no run now sends a Replaced below the quantity that a self-match decrement leaves. The gateway takes any lower quantity from the report, on the path that `decrementLeavesTheOrderOpenAndCountsInItsNextReplace` covers. |
+
 ## The deleted tests of the old restore
 
 | Class | Its behaviour now |

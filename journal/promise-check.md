@@ -502,3 +502,44 @@ The verdicts are by reading.
 
 The last gap hid nothing here. In all seven records, every `ORDER_TOO_OLD` outcome overlaps a group's kill, and `check_late_orders` also passes with 900 ms.
 The checker now has that age, and a wait that ends in such a denial is a violation.
+
+## The check after the last fixes of 0.5.0
+
+Two model-written checks, made from the docs and apart from the gateway's code, ran on the final code, 2f440295. They are not in the repository. Python strategies and scripted
+OUCH and FIX venues record every message while real gateways fail on loopback, at a few hundred requests a second. Each checker must also reject altered records, and did.
+
+The faults were kills, freezes, partitions, handovers, wiped, old and damaged disks, and stalled or closed venue connections. The procedures were a voter change, promotions,
+restores, and a mid-day upgrade from 0.4.0. Each check had three CPUs, which a full CI shared, at a host load of up to 53. An earlier pass ran on ce7db7da.
+
+| Promise | Verdict |
+|---|---|
+| 1. Acked orders and fills are never lost | Held, also with two lost disks of five. Positions equal the venues'. |
+| 2. Each ID reaches its venue at most once | Held, also after a restore or a promotion |
+| 3. Exposure stays within a limit | Held for position limits across OUCH and FIX, and for gross notional with each order type |
+| 4. Events are in order, and a replay equals them | Held |
+| 5. A retry returns the original outcome | Held |
+| 5. One second | Held for acks and denials, apart from the stall below: at most 0.77 s. Orders waited up to 2.5 s for a FIX venue that kept the old logon, a documented exception. **Not held** on a saturated session with a throttle of 10, a known issue: up to 1.8 s, and 0.63 s at a throttle of 100. |
+| Throttles, pools, order terms, kills and the day's close | Held |
+| A voter change, promotion, restore and upgrade | Held |
+| A replica with damaged, old or foreign files recovers or stops | Held |
+| Metrics, the audit index and `reconcile` agree with the records | Held |
+
+Four findings of these checks on 363122a4 no longer occur: an OUCH bust that was missed without an alarm, a self-trade's bust after a promotion, `reconcile` for an OUCH venue,
+and a foreign event file over a running replica's. The distribution, built from a fresh clone and unpacked elsewhere, passed its `demo` with a longest wait of 325 ms.
+
+### Other failures that the checks reported
+
+| Failure | Cause |
+|---|---|
+| Two of 24,019 requests waited 1.28 s in the run with damaged files. | The one process of the strategies and venues had stalled. The takeover had ended a second earlier, the venues' own reports paused too, and a Heartbeat that the gateway sent meanwhile was read 0.43 s late. The earlier pass had at most 0.56 s. The same seed on six CPUs had at most 0.26 s. |
+| One checker crashed in its self-test, after the record had passed. | It altered an ack with a fixed sequence number, which this record lacked. With the next ack instead, it detected all eight alterations of the same record. |
+| In the earlier pass, a venue got 337 messages in a second at a throttle of 300. | Release 0.4.0 sent them, before the upgrade. Afterwards the most was 300. |
+
+### Not covered
+
+- Separate machines, packet loss, a power loss, a clock step, and a slow or full disk.
+- The README's rates and latencies, TLS, several groups, and the Java client outside `demo`.
+- Limits on rates, and those of a strategy or the firm.
+- A FIX client across a failover under load. It ran only in directed cases, such as restores and the upgrade.
+- The time until an order reaches its venue, during that venue's own faults or in a saturated pool.
+- Real venues. The scripted ones follow the specifications, as a model read them.
