@@ -225,7 +225,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED -XX:+UseSerialGC -Xmn128m -XX:TieredStopAtLevel=${test.compilation.level}</argLine>
+            <!-- At level 1 the code cache defaults to 48 MiB, which the tests of server/cli fill. -->
+            <argLine>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED -XX:+UseSerialGC -Xmn128m -XX:TieredStopAtLevel=${test.compilation.level} -XX:ReservedCodeCacheSize=256m</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <configurationParameters>
