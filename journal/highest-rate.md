@@ -19,6 +19,24 @@ Runs of 60 s with a million working orders, 60 strategies in four processes, and
 
 With 600 strategies and 512 sessions of 5,000/s, one run of 10 s at 300,000 refused 240,735 orders, with waits of 1.4 s in its first second and under 80 ms in its last three.
 
+Further single runs, from four processes unless stated. Those marked * had [merged threads](thread-layout.md#merging-the-event-stage-and-the-venue-threads-at-the-peak).
+
+| Requests/s | Case | Seconds | Steal, ms/s | Engine, % | p50 / p99, ms | Refused |
+|---|---|---|---|---|---|---|
+| 300,000 | Five million working orders | 40 | 18 | 62 | 1.1 / 7.4 | 0 |
+| 300,000 | 70% in one account | 20 | 74 | 61 | 1.1 / 3.7 | 0 |
+| 300,000 | Random IDs, 15% old retries; one unplanned change of primary, with a wait of 488 ms | 20 | 53 | | 1.2 / 13 | 0 |
+| 300,000 | 80% replaces * | 20 | 1,496 | 96 | 5.8 / 100 | 297,712 |
+| 350,000 | The usual traffic * | 25 | 2,418 | 82 | 3.1 / 28 | 0 |
+| 300,000 | 600 strategies, 16 venues, 512 sessions | 20 | 563 | 97 | 22 / 348 | 508,213 |
+| 200,000 | The same * | 15 | 1,613 | 80 | 5.9 / 37 | 0 |
+| 200,000 | The same with a crash, which cost 1,045 ms; an earlier wait of 4.6 s is not explained * | 20 | 4,566 | | 37 / 1,095 | 582,248 |
+| 800,000 | One strategy floods with 600,000; 422,000 a second were acked * | 10 | 1,810 | 96 | 11 / 157 | 2,052,191 |
+| 350,000 | Aeron Cluster | 15 | | | 3.7 / 13 | |
+| 500,000 | Aeron Cluster; at 700,000 and 1,000,000 it had not finished after 100 s | 15 | | | 25 / 617 | |
+
+So the two systems saturate at about the same rate, although each of Aeron's services now has a CPU. The goal of twice its rate is missed.
+
 **Simulated venues are about 13% slower than in release 0.4.0.** At 800,000 requests/s for 10 s, alternating, 0.4.0 refused 240,573 and 0 orders, at steals of 4,575 and 302, and this build
 823,198 and 353,333, at 6,593 and 224. In the quiet pair, the engines worked 92% and 97% of the time for 7.9 and 7.3 million acks. The likely cost is that of scales, order types, pools and layers; it was not separated.
 

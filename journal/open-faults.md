@@ -82,7 +82,9 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 ## Waits over one second that are not reproduced
 
-All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repeated an order. [Runs on a quiet host](performance-0.4.0.md#earlier-waits-on-a-quiet-host) repeated some of the cases.
+At 200,000 requests/s over FIX, builds of 0.5.0 had [stalls without a fault](where-time-goes.md#release-050), and [missed the limit on separate machines](separate-machines.md). Neither has a test.
+
+The others are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repeated an order. [Runs on a quiet host](performance-0.4.0.md#earlier-waits-on-a-quiet-host) repeated some of the cases.
 
 - Without idle CPU time, orders waited up to 1,767 ms after all three replicas had restarted, and the primary changed five times in 5 s ([the run](promise-check.md#the-failed-run)).
 - A restarting gateway's JVM delayed the primary beside it by over 2 s at a load average of 65. `demo` and `tools/promise-check` each had waits of about 2.5 s on a saturated machine.

@@ -79,7 +79,7 @@ The job saturated at that rate. A replay of its log through `OrderService` alone
 services shared one CPU, and a follower's service holds back the flow control of the log. So the harness limited the job to 730,000 to 900,000 requests/s on that machine, less
 Aeron's own cost of delivering two entries to each follower.
 
-Each service now has its own CPU, unless the strategies run in many processes and need the nineteenth. **The job has not been run on 32 quiet cores since,** so this is one
-limit removed, and not yet shown to be the one that was reached.
+Each service now has its own CPU, unless the strategies run in many processes and need the nineteenth. [It still saturates](highest-rate.md#what-holds) at 500,000 requests/s, so this was one
+limit, and not the one that was reached. Whether the remaining one is in Aeron or in the harness is not known.
 
 A quarter of the service's profile was the hash set of used IDs. A bitmap of them took 509 to 700 ns against 556 to 686 in three alternating runs, so it was not kept.

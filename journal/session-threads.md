@@ -67,7 +67,7 @@ a failed reduction now also doubles the wait for the next. The second venue thre
 | Below 100 µs; it is pinned | 745; 455 | 1.5 / 6.0; 1.4 / 7.2 | 0.14 / 1.0; 0.14 / 1.0 | 7.7; 7.9 |
 | One venue thread and two strategy threads, by configuration | 27 | 1.1 / 3.0 | 0.19 / 0.7 | 6.8 |
 
-Seven threads spin even in the last row. The venue threads' limits [were later doubled](thread-layout.md#merging-the-event-stage-and-the-venue-threads-at-the-peak), and the event stage merged.
+Seven threads spin even in the last row. The venue threads' limits [were later doubled](thread-layout.md#merging-the-event-stage-and-the-venue-threads-at-the-peak), and that was reverted.
 
 ## The timer entries of idle sessions
 

@@ -138,8 +138,11 @@ One run of 15 s for each row, with 60 strategy processes; the first met 2,789 ms
 
 The last run also had a faster disk, by about 0.06 ms. In earlier quiet runs with two venue threads, `egress` took about 120 µs, so one thread costs 30 to 90 µs at the median.
 
-The engine's thread limits the highest rate, so the layout cannot be fixed. `ThreadScaler` treats the engine and event stages as two instances: they share a thread while they work for under 65% of the time together,
-and split at 85%. The venue threads now merge below a pass of 200 µs, and split above 1 ms. On a noisy host the stages stay apart: at 3,075 ms/s of steal they worked for 74%, and the primary used 7.0 cores.
+The engine's thread limits the highest rate, so the layout cannot be fixed. In commit 46b7cd60, `ThreadScaler` treated the engine and event stages as two instances: they shared a thread while they worked for under 65% of the time together,
+and split at 85%. The venue threads merged below a pass of 200 µs, and split above 1 ms. On a noisy host the stages stayed apart: at 3,075 ms/s of steal they worked for 74%, and the primary used 7.0 cores.
+
+**Commit 2f440295 reverts it.** [At full size](where-time-goes.md#release-050) it saved about one core, which still misses the target, and raised the median `egress` from about 160 µs to 210 or more.
+The revert's message also blames it for stalls of 0.6 s. That was a wrong guess: the reverted build stalls too. The two builds did not alternate.
 
 ## One channel for each stage
 

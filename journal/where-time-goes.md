@@ -1,7 +1,60 @@
 # Where the time goes
 
-**Over FIX, the peak holds on a quiet host:** two runs refused no order, and no wait exceeded 368 ms. In a third, with two CPUs stolen, the freeze cost 1.1 s and refused orders.
-The typical request takes about twice the limit; the slowest 1% takes four times its own.
+**Over FIX, the peak holds on a quiet host, but not in every run on a shared one.** The typical request takes about twice the limit, and the slowest 1% two to seven times its own.
+The engine's thread limits the rate to 300,000 requests/s.
+
+## Release 0.5.0
+
+[The main job](#the-first-rebuild): 31 million requests at 200,000/s, with a crash and a freeze. Commit 6b1f6178 has [merged threads](thread-layout.md#merging-the-event-stage-and-the-venue-threads-at-the-peak),
+and 2f440295 is the release's code. They did not alternate. The 0.4.0 column repeats [its runs](#the-first-rebuild), which had QuickFIX/J acceptors.
+
+| By run | 0.4.0 | 6b1f6178 | 2f440295 | Limit or target |
+|---|---|---|---|---|
+| Steal, ms/s | 3,569; 22; 484 | 24; 1,663; 803 | 2,360; 2,508; 925 | |
+| p50 to the venue, ms | 84; 34; 44 | 1.17; 1.52; 1.47 | 1.34; 1.95; 1.38 | 0.57 |
+| p90, ms | 1,395; 652; 809 | 1.7; 10; 3.4 | 9.5; 9.1; 4.4 | |
+| p99, with the faults, ms | 3,867; 1,668; 1,673 | 8.5; 110; 12 | **52; 291; 162** | 2 |
+| The median second's p99 before the faults, ms | 1,163; 392; 714 | 2.3; 4.3; 5.0 | 2.5; 7.2; 3.8 | About 1 |
+| Longest wait before the faults, ms | 8,493; 2,687; 3,644 | **587; 649**; 134 | 405; **1,173; over 1,000** | |
+| Longest wait in the crash, ms | 10,862; 2,964; 2,407 | 184; 124; 112 | 417; 122; 75 | 100 |
+| Longest wait in the freeze, ms | 8,581; 2,945; 2,053 | 542; 350; 335 | 482; 353; 856 | 500 |
+| The crashed replica rejoins after, s | 39; 34; 36 | 15; 13; 11 | 20; 14; 15 | 5 |
+| Orders refused | 3.7; 1.4; 1.5 million | 0; 0; 0 | 0; **3,702; 13,411** | 0 |
+| The epoch rose by; two changes are planned | 5; 4; 4 | 2; 2; 3 | 2; 7; 3 | |
+| Bytes that a replica writes for a request | 391; 456; 443 | 323; 310; 316 | 312; 321; 316 | |
+| Cores of the three gateways | | 11.7; 12.1; 11.7 | 12.8; 12.9; 12.6 | |
+
+The last run's longest wait is reported as 39 s, because an order that is denied for an outage counts as waiting until the run ends.
+
+**The stalls before the faults are not explained, and a regression since [ac72b676](#the-main-job-with-the-flat-venue-feed) is not excluded:** that build had at most 138 ms, also at a steal of 1,998.
+The second run of 2f440295 had a slow disk. In its third, and in the quiet run of 6b1f6178, the slowest requests waited in `egress`. Two further runs of 125 s without faults logged the venues' pauses.
+At a steal of 4 there was none, and no wait over 150 ms. At 10,335, the venues' collectors paused for up to 773 ms, and 1.5 million orders were refused. So a venue's pause is a suspect.
+
+| Stage, µs | The request is | The quiet run without faults: p50 | p99 | Slowest | Third run of 2f440295: p50 | p99 | Slowest |
+|---|---|---|---|---|---|---|---|
+| `send_lag` | Waiting in the strategy | 87 | 572 | 763 | 105 | 2,162 | 500 |
+| `ingress` | Sent, and waiting for admission | 44 | 526 | 1,530 | 134 | 2,861 | 44,913 |
+| `write_queue` | Waiting for the disk | 139 | 470 | 252 | 221 | 4,141 | 518 |
+| `sync` | On the disk | 276 | 624 | 391 | 386 | 2,910 | 666 |
+| `apply_queue` | Waiting for the engine | 26 | 243 | 216 | 75 | 3,498 | 3,410 |
+| `egress` | Waiting for a venue thread or the venue | 112 | 561 | 3,440 | 159 | 130,253 | **467,480** |
+| All stages | | 856 | 2,280 | | 1,376 | 162,099 | |
+
+The other stages, which compute and send, have medians of under 25 µs each.
+
+| p50 / p99 to the venue at 200,000 requests/s, ms | Runs | Conditions |
+|---|---|---|
+| 2f440295 over FIX | 1.06 / 3.8; 1.09 / 7.0 | 15 s, 60 processes, steal under 30 |
+| The floor | 0.53 / 1.07; 0.52 / 1.14 | Alternating with those |
+| Aeron Cluster, without FIX | 1.16 / 1.9; 1.15 / 1.7 | The same |
+| [The baseline](baseline.md), 34f609f, with simulated venues | 0.70 / 1.9; 0.75 / 3.3; 0.82 / 3.8 | Its own earlier runs; with 60 processes, p99 was 48 |
+
+At the highest rate that holds, 300,000/s with five million working orders and a steal of 18, one run of commit 363122a4 had 1.08 / 7.4 ms. Its medians were 11 µs in `send_lag`, 112 in `ingress`, 177 in `write_queue`,
+345 in `sync`, 66 in `apply_queue` and 161 in `egress`. The slowest 1% waited mostly in `write_queue` and `apply_queue`.
+
+**What stands in the way.** For the median, the synced write and two passes over sockets. For the p99, the first seconds of load, the strategies' 60 processes, and steal.
+For the rate, the rejoin and the backlog after a freeze, [the engine's thread](highest-rate.md): 6,100 instructions a request, with no part to remove.
+For the bytes, a request is written four times: to the journal, its archive, the event store and the snapshots.
 
 ## The main job with the flat venue feed
 
